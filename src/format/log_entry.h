@@ -8,8 +8,8 @@
 
 namespace rollfs {
 
-// The first block of a log holds its header. The rest is a ring, addressed by byte positions that
-// only grow.
+// The first block of a log holds its header. In format 1 the rest is a ring, addressed by byte
+// positions that only grow. See log_sector.h for format 2.
 inline uint64_t get_log_ring_size(const Superblock& superblock) {
   return superblock.log_size - kBlockSize;
 }
@@ -18,14 +18,33 @@ inline uint64_t get_log_ring_offset(const Superblock& superblock, SlotIndex slot
   return superblock.get_log_offset(slot) + kBlockSize;
 }
 
+// The outcome of a replay: the entries after `last_sequence` never take effect.
+struct ReplayedLog {
+  uint64_t log_id = 0;
+  uint64_t last_sequence = 0;
+
+  bool operator==(const ReplayedLog&) const = default;
+};
+
 struct LogHeader {
   static constexpr uint64_t kClosed = 0;  // The identifier of a log without entries.
+  static constexpr size_t kMaxReplayCount = 16;
 
-  uint64_t log_id = kClosed;  // Random for each opening, so that older entries are invalid.
+  uint64_t log_id = kClosed;  // New for each opening, so that older entries are invalid.
   uint64_t tail_position = 0;
   uint64_t tail_sequence = 1;  // Of the entry at `tail_position`. Earlier ones are written home.
+  // The last replays of the slot, oldest first. Format 1 stores only the last one, in a closed
+  // header, if its `log_id` is a multiple of kBlockSize.
+  std::vector<ReplayedLog> replays;
+
+  // Grows with each opening and closing. It is 0 in format 1, which lacks the fields from here on.
+  uint64_t generation = 0;
+  bool is_ring_initialized = false;  // Every sector of the ring has been written as a LogSector.
+  Bytes slot_header;                 // A copy of its payload as of this generation, or empty.
 
   bool operator==(const LogHeader&) const = default;
+
+  [[nodiscard]] bool has_format_2() const { return generation != 0; }
 };
 
 Bytes encode_log_header(const LogHeader& header);
@@ -53,6 +72,16 @@ struct BlockChecksum {
   bool operator==(const BlockChecksum&) const = default;
 };
 
+// The same in format 2, with the compute_block_hash() of each block.
+struct HashedBlocks {
+  BlockNumber first_block = 0;
+  std::vector<uint64_t> hashes;
+
+  bool operator==(const HashedBlocks&) const = default;
+};
+
+inline constexpr size_t kMaxHashedBlockCount = 1024;  // Of one entry.
+
 // One atomic transaction.
 struct LogEntry {
   uint64_t log_id = 0;
@@ -63,10 +92,23 @@ struct LogEntry {
   std::vector<SectorUpdate> updates;
   std::vector<BlockChecksum> blocks;
 
+  // Only in format 2.
+  std::vector<SectorUpdate> retained_sectors;  // Copies of sectors that this entry does not update.
+  std::vector<HashedBlocks> hashed_blocks;
+  Bytes parity;  // The XOR of all sectors of `hashed_blocks`, or empty without those.
+
   bool operator==(const LogEntry&) const = default;
 };
 
-// Returns whole sectors.
+// XORs each sector of `data` into `parity`, whose size is that of a sector.
+void add_to_parity(MutableByteSpan parity, ByteSpan data);
+
+// Returns what an update or a retained sector adds to an entry.
+size_t get_encoded_update_size(const Metadata& metadata);
+// Returns an upper bound of the size of encode_unpadded_log_entry(`entry`).
+size_t get_max_entry_size(const LogEntry& entry);
+Bytes encode_unpadded_log_entry(const LogEntry& entry, const Superblock& superblock);
+// Returns whole sectors, for a ring of format 1.
 Bytes encode_log_entry(const LogEntry& entry, const Superblock& superblock);
 
 struct DecodedLogEntry {

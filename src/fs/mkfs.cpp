@@ -7,6 +7,7 @@
 #include "format/inode.h"
 #include "format/slot.h"
 #include "fs/volume.h"
+#include "wal/log_headers.h"
 
 namespace rollfs {
 namespace {
@@ -23,8 +24,10 @@ void add_slots(std::vector<SectorUpdate>& sectors, const Superblock& superblock)
     const SlotHeader header{.used_record_count = slot == 0 ? int64_t{kInitialRecordCount} - 1 : 0};
     sectors.push_back({superblock.get_slot_header_offset(slot),
                        {MetadataType::kSlotHeader, 0, encode_slot_header(header)}});
-    sectors.push_back(
-        {superblock.get_log_offset(slot), {MetadataType::kLogHeader, 0, encode_log_header({})}});
+    const LogHeader log_header{.generation = superblock.has_format_2 ? 1U : 0U,
+                               .slot_header = encode_slot_header(header)};
+    std::ranges::move(make_log_header_copies(superblock, slot, log_header),
+                      std::back_inserter(sectors));
   }
 }
 

@@ -1,32 +1,33 @@
 #include "fsck/repair_passes.h"
-#include "wal/log_reader.h"
+#include "wal/replay.h"
 
 namespace rollfs {
 namespace {
 
 Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot, bool& has_damaged_log) {
-  const Superblock& superblock = context.superblock;
-  auto updates = co_await read_unapplied_updates(context.loop, context.disk, superblock, slot);
-  if (!updates && updates.error().code == kErrorCorrupt) {
+  const LogLocation log{context.loop, context.disk, context.superblock, slot};
+  Result<ReplayPlan> result = co_await plan_replay(log);
+  if (!result && result.error().code == kErrorCorrupt) {
     has_damaged_log = true;
     context.add_action(
         "log of slot {}: replayed its intact entries; recent changes may be lost: {}", slot,
-        updates.error().to_string());
-    updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
+        result.error().to_string());
+    result = co_await plan_salvage(log);
   }
-  std::vector<SectorUpdate> sectors = CO_TRY(std::move(updates));
-  CO_TRY(co_await context.write_sectors(std::move(sectors)));
-  co_return co_await context.device.write_sector(
-      superblock.get_log_offset(slot), {MetadataType::kLogHeader, 0, encode_log_header({})});
+  ReplayPlan plan = CO_TRY(std::move(result));
+  CO_TRY(context.result.output_status);
+  co_return co_await apply_replay_plan(log, std::move(plan));
 }
 
 Task<Result<>> list_slot_unless_closed(RepairContext& context, SlotIndex slot,
                                        std::set<SlotIndex>& slots) {
-  const std::optional<Metadata> sector = CO_TRY(
-      ignore_damage(co_await context.reader.read_sector(context.superblock.get_log_offset(slot))));
-  const Result<LogHeader> header =
-      decode_log_header(sector.value_or(Metadata{}), context.superblock);
-  if (!header || header->log_id != LogHeader::kClosed) {
+  const std::optional<StoredLogHeader> stored = CO_TRY(ignore_damage(
+      co_await read_log_header({context.loop, context.disk, context.superblock, slot})));
+  if (stored && stored->copy_damage) {
+    context.add_action("log of slot {}: used the other copy: {}", slot,
+                       stored->copy_damage->to_string());
+  }
+  if (!stored || stored->copy_damage || stored->header.log_id != LogHeader::kClosed) {
     slots.insert(slot);
   }
   co_return {};

@@ -2,6 +2,7 @@
 
 #include "format/slot.h"
 #include "fsck/repair_passes.h"
+#include "wal/log_headers.h"
 
 namespace rollfs {
 namespace {
@@ -140,9 +141,12 @@ Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader hea
     }
   }
   CO_TRY(co_await context.write_sectors(std::move(sectors)));
-  co_return co_await context.write_sectors(
+  CO_TRY(co_await context.write_sectors(
       {context.make_update(superblock.get_slot_header_offset(slot), MetadataType::kSlotHeader,
-                           encode_slot_header(header))});
+                           encode_slot_header(header))}));
+  const LogLocation log{context.loop, context.disk, superblock, slot};
+  LogHeader log_header = CO_TRY(co_await read_log_header(log)).header;
+  co_return co_await close_log(log, std::move(log_header));  // Renews its copy of the slot header.
 }
 
 }  // namespace

@@ -20,11 +20,12 @@ bool is_slot_occupied(const View& view, SlotIndex slot) {
 }
 
 Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot) {
-  const Superblock& superblock = context.superblock;
-  const Metadata sector =
-      CO_TRY(co_await context.reader.read_sector(superblock.get_log_offset(slot)));
-  const LogHeader header = CO_TRY(decode_log_header(sector, superblock));
-  if (header.log_id == LogHeader::kClosed) {
+  const LogLocation log{context.loop, context.disk, context.superblock, slot};
+  const StoredLogHeader stored = CO_TRY(co_await read_log_header(log));
+  if (stored.copy_damage) {
+    context.add_problem("log of slot {}: {}", slot, stored.copy_damage->to_string());
+  }
+  if (stored.header.log_id == LogHeader::kClosed) {
     co_return {};
   }
   if (!is_slot_occupied(view, slot)) {
@@ -32,12 +33,13 @@ Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot)
                          view.epoch);
   }
   ++context.report.unreplayed_log_count;
-  auto updates = co_await read_unapplied_updates(context.loop, context.disk, superblock, slot);
+  Result<ReplayPlan> result = co_await plan_replay(log);
   // A log that is written during the read can appear to have a gap.
-  if (!updates && context.observer != nullptr) {
-    updates = co_await salvage_unapplied_updates(context.loop, context.disk, superblock, slot);
+  if (!result && context.observer != nullptr) {
+    result = co_await plan_salvage(log);
   }
-  context.reader.add_updates(CO_TRY(std::move(updates)));
+  ReplayPlan plan = CO_TRY(std::move(result));
+  context.reader.add_updates(std::move(plan.updates));
   co_return {};
 }
 

@@ -18,11 +18,10 @@ bool LogDamageDetector::has_damaged_log(std::shared_ptr<const View> view) {
 
 Task<> LogDamageDetector::scan_logs(std::shared_ptr<const View> view) {
   for (const PendingRecovery& recovery : view->recoveries) {
-    const auto updates =
-        co_await read_unapplied_updates(loop_, disk_, superblock_, recovery.id.slot);
-    if (!updates && updates.error().code == kErrorCorrupt) {
+    const auto plan = co_await plan_replay({loop_, disk_, superblock_, recovery.id.slot});
+    if (!plan && plan.error().code == kErrorCorrupt) {
       log_error("calls that need the locks of slot {} fail until the volume is repaired: {}",
-                recovery.id.slot, updates.error().to_string());
+                recovery.id.slot, plan.error().to_string());
       damaged_node_ = recovery.id;
       break;
     }

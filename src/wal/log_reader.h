@@ -3,41 +3,38 @@
 
 #include <vector>
 
-#include "disk/block_device.h"
-#include "format/log_entry.h"
-#include "runtime/event_loop.h"
-#include "wal/log_ring.h"
+#include "format/slot.h"
+#include "wal/log_headers.h"
 
 namespace rollfs {
 
-// How far beyond the last entry the reader searches for proof that a later one was committed.
-enum class LogScan : uint8_t {
-  kWholeRing,
-  // 64 KiB from the tail, unless the entries continue. For a log that its owner has just written.
-  kTailWindow,
+struct LoggedBlocks {
+  BlockNumber first_block = 0;
+  uint64_t block_count = 0;
 };
 
 struct ReplayPlan {
-  std::vector<RingWrite> restored_entries;  // Those of which only the copy is intact.
-  std::vector<SectorUpdate> updates;        // See read_unapplied_updates().
+  LogHeader header;  // As stored. Its `replays` already end with this one.
+  // These two precede `updates`, so that a repeated replay applies the same entries.
+  std::vector<DiskWrite> ring_restorations;
+  std::vector<DiskWrite> rebuilt_sectors;  // Of new blocks, one sector each.
+  // Sorted by offset: the last committed content of each sector that is newer than its home. Where
+  // the logs of several slots update one sector, the highest version is current.
+  std::vector<SectorUpdate> updates;
+
+  // What the entries from the tail name, and their node may thus have been writing.
+  std::vector<uint64_t> logged_offsets;
+  std::vector<LoggedBlocks> logged_blocks;
 };
 
-// Fails with kErrorCorrupt if a committed entry is damaged and has no intact copy.
-Task<Result<ReplayPlan>> plan_replay(EventLoop& loop, BlockDevice& disk,
-                                     const Superblock& superblock, SlotIndex slot, LogScan scan);
+// Fails with kErrorCorrupt if the header or a committed entry has no intact copy.
+Task<Result<ReplayPlan>> plan_replay(LogLocation log, LogScan scan = LogScan::kWholeRing);
 
-// Returns, sorted by offset, the last committed update of each sector in the log of `slot` that is
-// newer than the sector at home. Where the logs of several slots update one sector, the highest
-// version is current. Fails as plan_replay() does.
-Task<Result<std::vector<SectorUpdate>>> read_unapplied_updates(EventLoop& loop, BlockDevice& disk,
-                                                               const Superblock& superblock,
-                                                               SlotIndex slot);
+// As plan_replay(), for a repair. It skips damaged entries, and works without a header.
+Task<Result<ReplayPlan>> plan_salvage(LogLocation log);
 
-// As read_unapplied_updates(), for a repair. It skips damaged entries, and works without a valid
-// log header.
-Task<Result<std::vector<SectorUpdate>>> salvage_unapplied_updates(EventLoop& loop,
-                                                                  BlockDevice& disk,
-                                                                  const Superblock& superblock,
-                                                                  SlotIndex slot);
+// Returns the newest copy that the log has of the header of its slot, or fails with kErrorCorrupt.
+// The log may be in use.
+Task<Result<SlotHeader>> read_slot_header_copy(LogLocation log);
 
 }  // namespace rollfs

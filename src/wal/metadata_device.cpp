@@ -4,6 +4,23 @@
 
 namespace rollfs {
 
+Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_t size) {
+  Result<Buffer> whole = co_await disk.read(offset, size);
+  if (whole || whole.error().code != ENODATA) {
+    co_return whole;
+  }
+  const size_t first_size = size / disk.get_sector_size() / 2 * disk.get_sector_size();
+  if (first_size == 0) {
+    co_return Buffer::copy_from({}, size);
+  }
+  const Buffer first = CO_TRY(co_await read_or_zero_fill(disk, offset, first_size));
+  const Buffer second =
+      CO_TRY(co_await read_or_zero_fill(disk, offset + first_size, size - first_size));
+  Buffer joined = Buffer::copy_from(first.get_span(), size);
+  std::ranges::copy(second.get_span(), joined.get_mutable_span().subspan(first_size).begin());
+  co_return joined;
+}
+
 Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset,
                                                                  size_t count) const {
   std::vector<Metadata> sectors;
@@ -25,6 +42,25 @@ Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset
 Task<Result<Metadata>> MetadataDevice::read_sector(uint64_t offset) const {
   const Buffer buffer = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
   co_return decode(buffer.get_span(), offset);
+}
+
+Task<Result<std::vector<Metadata>>> MetadataDevice::read_intact_sectors(uint64_t offset,
+                                                                        size_t count) const {
+  std::vector<Metadata> sectors;
+  if (count == 0) {
+    co_return sectors;
+  }
+  const size_t sector_size = superblock_.sector_size;
+  const Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, offset, count * sector_size));
+  for (size_t position = 0; position < buffer.size(); position += sector_size) {
+    sectors.push_back(decode(buffer.get_span().subspan(position, sector_size), offset + position)
+                          .value_or(Metadata{}));
+  }
+  co_return sectors;
+}
+
+Task<Result<Metadata>> MetadataDevice::read_intact_sector(uint64_t offset) const {
+  co_return CO_TRY(co_await read_intact_sectors(offset, 1)).front();
 }
 
 Task<Result<Metadata>> MetadataDevice::read_block(BlockNumber block) const {

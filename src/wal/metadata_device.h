@@ -8,6 +8,9 @@
 
 namespace rollfs {
 
+// As BlockDevice::read(), but returns zeros for each sector that has a medium error.
+Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_t size);
+
 class MetadataDevice {
  public:
   MetadataDevice(BlockDevice& disk, const Superblock& superblock)
@@ -17,6 +20,10 @@ class MetadataDevice {
   [[nodiscard]] Task<Result<std::vector<Metadata>>> read_sectors(uint64_t offset,
                                                                  size_t count) const;
   [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
+  // As read_sectors(), but a sector that is damaged or has a medium error also counts as unwritten.
+  [[nodiscard]] Task<Result<std::vector<Metadata>>> read_intact_sectors(uint64_t offset,
+                                                                        size_t count) const;
+  [[nodiscard]] Task<Result<Metadata>> read_intact_sector(uint64_t offset) const;
   [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
   // The write is durable on return.
   [[nodiscard]] Task<Result<>> write_sector(uint64_t offset, const Metadata& metadata) const;

@@ -5,21 +5,32 @@
 
 namespace rollfs {
 
+Task<Result<>> apply_replay_plan(LogLocation log, ReplayPlan plan) {
+  std::vector<DiskWrite> writes = std::move(plan.ring_restorations);
+  std::ranges::move(plan.rebuilt_sectors, std::back_inserter(writes));
+  CO_TRY(co_await write_all(log.loop, log.disk, std::move(writes)));
+  CO_TRY(co_await MetadataDevice(log.disk, log.superblock).write_sectors(log.loop, plan.updates));
+  co_return co_await close_log(log, std::move(plan.header));
+}
+
 Task<Result<>> replay_log(Environment environment, BlockDevice& disk, const Superblock& superblock,
                           SlotIndex slot, LogScan scan) {
-  const Result<ReplayPlan> plan =
-      co_await plan_replay(environment.loop, disk, superblock, slot, scan);
+  const LogLocation log{environment.loop, disk, superblock, slot};
+  Result<ReplayPlan> plan = co_await plan_replay(log, scan);
   if (!plan) {
     co_return add_context(plan.error(), fmt::format("cannot read the log of slot {}", slot));
   }
-  // A release that ignores the copies must apply the same entries if it repeats this replay.
-  CO_TRY(co_await write_to_ring(environment.loop, disk, superblock, slot, plan->restored_entries));
-  const MetadataDevice device(disk, superblock);
-  CO_TRY(co_await device.write_sectors(environment.loop, plan->updates));
-  CO_TRY(co_await device.write_sector(superblock.get_log_offset(slot),
-                                      {MetadataType::kLogHeader, 0, encode_log_header({})}));
-  log_info("replayed the log of slot {}: {} sectors", slot, plan->updates.size());
+  const size_t update_count = plan->updates.size();
+  CO_TRY(co_await apply_replay_plan(log, std::move(*plan)));
+  log_info("replayed the log of slot {}: {} sectors", slot, update_count);
   co_return {};
+}
+
+Task<Result<std::optional<uint64_t>>> read_last_replayed_sequence(LogLocation log,
+                                                                  uint64_t log_id) {
+  const std::vector<ReplayedLog> replays = CO_TRY(co_await read_log_header(log)).header.replays;
+  const auto found = std::ranges::find(replays, log_id, &ReplayedLog::log_id);
+  co_return found == replays.end() ? std::nullopt : std::optional(found->last_sequence);
 }
 
 }  // namespace rollfs

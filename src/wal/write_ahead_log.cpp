@@ -2,20 +2,15 @@
 
 #include <ranges>
 
-#include "base/log.h"
 #include "base/probe.h"
-#include "format/slot.h"
-#include "runtime/combinators.h"
-#include "wal/log_reader.h"
-#include "wal/log_ring.h"
+#include "wal/log_headers.h"
+#include "wal/log_opening.h"
 
 namespace rollfs {
 namespace {
 
 // A lock that covers one of the sectors cannot move until the whole write has completed.
 constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
-// The disk works on the first part of a larger write while the others are still being transferred.
-constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
 constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
@@ -24,67 +19,32 @@ constexpr Duration kMaxCancellationDelay = 1ms;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
 
-// For a log without a valid header. A repair resets the versions of the slot tables, after which
-// applied updates appear newer than their homes. Only the initialized sectors of the table of
-// `slot` are certain to have comparable versions.
-Task<Result<size_t>> count_unapplied_updates(EventLoop& loop, BlockDevice& disk,
-                                             const Superblock& superblock, SlotIndex slot) {
-  const std::vector<SectorUpdate> updates =
-      CO_TRY(co_await salvage_unapplied_updates(loop, disk, superblock, slot));
-  if (updates.empty()) {
-    co_return 0;
-  }
-  const MetadataDevice device(disk, superblock);
-  const Metadata sector =
-      CO_TRY(co_await device.read_sector(superblock.get_slot_header_offset(slot)));
-  const SlotHeader header = CO_TRY(decode_slot_header(sector, superblock));
-  co_return std::ranges::count_if(updates, [&](const SectorUpdate& update) {
-    const uint64_t table_offset = superblock.get_slot_table_offset(slot);
-    const bool is_in_table = update.offset >= superblock.get_log_offset(0) &&
-                             update.offset < superblock.get_group_offset(0);
-    return !is_in_table || (update.offset >= table_offset &&
-                            (update.offset - table_offset) / superblock.sector_size <
-                                header.initialized_sector_count);
-  });
-}
-
 }  // namespace
 
 WriteAheadLog::WriteAheadLog(Environment environment, BlockDevice& disk,
                              const Superblock& superblock, SlotIndex slot,
                              std::function<void(const Error&)> handle_failure)
     : environment_(environment),
-      disk_(disk),
       superblock_(superblock),
       device_(disk, superblock),
-      slot_(slot),
+      location_{environment.loop, disk, superblock, slot},
       handle_failure_(std::move(handle_failure)),
       tasks_(environment.loop) {}
 
 Task<Result<>> WriteAheadLog::open() {
-  const Result<Metadata> sector = co_await device_.read_sector(superblock_.get_log_offset(slot_));
-  const Result<LogHeader> previous =
-      sector ? decode_log_header(*sector, superblock_) : Failure(sector.error());
-  if (!previous && previous.error().code != kErrorCorrupt) {
-    co_return Failure(previous.error());
-  }
-  if (!previous) {
-    const size_t update_count =
-        CO_TRY(co_await count_unapplied_updates(environment_.loop, disk_, superblock_, slot_));
-    if (update_count > 0) {
-      co_return make_error(kErrorCorrupt,
-                           "the log of slot {} has a damaged header and {} unapplied updates; run "
-                           "`rollfs fsck --repair`",
-                           slot_, update_count);
-    }
-    log_warning("overwriting the log header of slot {}: {}", slot_, previous.error().to_string());
-  } else if (previous->log_id != LogHeader::kClosed) {
-    co_return make_error(kErrorCorrupt, "the log of slot {} was neither closed nor replayed",
-                         slot_);
-  }
-  CO_TRY(co_await write_header({.log_id = environment_.random.generate_integer() | 1}));
+  header_ = CO_TRY(co_await read_closed_log_header(location_));
+  CO_TRY(co_await restart_ring());
   tasks_.spawn(run_committer());
   tasks_.spawn(run_checkpointer());
+  co_return {};
+}
+
+// Every entry must be at home.
+Task<Result<>> WriteAheadLog::restart_ring() {
+  header_ = CO_TRY(co_await start_new_log(location_, header_, next_sequence_, environment_.random));
+  head_position_ = header_.tail_position;
+  next_retention_position_ = 0;
+  home_progress_.notify_all();
   co_return {};
 }
 
@@ -92,7 +52,7 @@ Task<Result<>> WriteAheadLog::close() {
   CO_TRY(co_await checkpoint());
   CHECK(unwritten_.empty());
   tasks_.cancel_all();
-  co_return co_await write_header({});
+  co_return co_await close_log(location_, header_);
 }
 
 Task<Result<std::vector<SectorPtr>>> WriteAheadLog::load_sectors(uint64_t offset, size_t count) {
@@ -122,6 +82,16 @@ Task<Result<SectorPtr>> WriteAheadLog::load_sector(uint64_t offset) {
   co_return std::make_shared<Sector>(offset, std::move(content));
 }
 
+Task<Result<SectorPtr>> WriteAheadLog::replace_damaged_sector(uint64_t offset, MetadataType type,
+                                                              Bytes payload) {
+  // The time in nanoseconds exceeds any version counted from 0, so no replay undoes this.
+  const auto version =
+      static_cast<uint64_t>(environment_.loop.get_wall_time().time_since_epoch().count());
+  Metadata content{type, version, std::move(payload)};
+  CO_TRY(co_await device_.write_sector(offset, content));
+  co_return std::make_shared<Sector>(offset, std::move(content));
+}
+
 void WriteAheadLog::mark_dirty(Serializable& object) {
   if (!object.is_dirty()) {
     dirty_objects_.push_back(object);
@@ -139,6 +109,10 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
     }
     return;
   }
+  add_to_transaction(sector, type, std::move(payload));
+}
+
+void WriteAheadLog::add_to_transaction(const SectorPtr& sector, MetadataType type, Bytes payload) {
   if (!sector->pending_) {
     const auto position = unwritten_.try_emplace(sector->offset_, sector).first;
     CHECK(position->second == sector);
@@ -149,30 +123,35 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
   sector->pending_ = Metadata{type, sector->logged_.version, std::move(payload)};
 }
 
-void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data,
-                                 std::span<const uint64_t> /*block_hashes*/) {
-  CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
-  for (size_t position = 0; position < data.size(); position += kMaxDataWriteSize) {
-    Buffer part = data.slice(position, std::min(data.size() - position, kMaxDataWriteSize));
-    const BlockNumber block = first_block + (position / kBlockSize);
-    const auto extends_last_write = [&] {
-      const StagedBlocks& last = staged_blocks_.back();
-      return last.first_block + last.block_count == block &&
-             last.block_count * kBlockSize + part.size() <= kMaxDataWriteSize;
-    };
-    if (staged_blocks_.empty() || !extends_last_write()) {
-      staged_blocks_.push_back({.first_block = block});
-    }
-    StagedBlocks& staged = staged_blocks_.back();
-    staged.block_count += part.size() / kBlockSize;
-    staged.data.push_back(std::move(part));
+void WriteAheadLog::rewrite_retained_sector(uint64_t offset) {
+  const auto found = std::ranges::find(retained_sectors_, offset, &Sector::offset_);
+  if (found != retained_sectors_.end() && (*found)->is_checkpointed()) {
+    add_to_transaction(*found, (*found)->logged_.type, (*found)->logged_.payload);
   }
-  staged_size_ += data.size();
+}
+
+void WriteAheadLog::set_retained(const SectorPtr& sector, bool is_retained) {
+  if (std::exchange(sector->is_retained_, is_retained) == is_retained) {
+    return;
+  }
+  if (!is_retained) {
+    std::erase(retained_sectors_, sector);
+    return;
+  }
+  retained_sectors_.push_back(sector);
+  if (!sector->pending_) {
+    next_retention_position_ = 0;
+  }
+}
+
+void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data,
+                                 std::span<const uint64_t> block_hashes) {
+  staged_blocks_.add(first_block, data, block_hashes, superblock_.sector_size);
   schedule_commit();
 }
 
 bool WriteAheadLog::is_transaction_full() const {
-  return staged_size_ >= kMaxStagedSize ||
+  return staged_blocks_.get_size() >= kMaxStagedSize ||
          change_count_ * superblock_.sector_size >= get_log_ring_size(superblock_) / 8;
 }
 
@@ -186,7 +165,7 @@ Task<Result<>> WriteAheadLog::wait_for_capacity() {
 }
 
 Task<Result<>> WriteAheadLog::wait_for_bulk_capacity() {
-  while (!failure_ && staged_size_ >= kMaxBulkStagedSize) {
+  while (!failure_ && staged_blocks_.get_size() >= kMaxBulkStagedSize) {
     co_await commit_progress_.wait();
   }
   co_return get_status();
@@ -197,7 +176,7 @@ void WriteAheadLog::schedule_commit() {
     commit_deadline_ = environment_.loop.get_time() + kCommitInterval;
     committer_wakeup_.notify_all();
   }
-  if (staged_size_ >= kMaxBulkStagedSize || is_transaction_full()) {
+  if (staged_blocks_.get_size() >= kMaxBulkStagedSize || is_transaction_full()) {
     request_commit();
   }
 }
@@ -226,7 +205,7 @@ void WriteAheadLog::expect_cancellation() {
 }
 
 void WriteAheadLog::end_cancellation_wait() {
-  if (staged_size_ < kMinDelayedStagedSize) {
+  if (staged_blocks_.get_size() < kMinDelayedStagedSize) {
     cancellation_deadline_.reset();
   } else if (cancellation_deadline_) {
     cancellation_deadline_ = TimePoint::min();
@@ -281,7 +260,7 @@ Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
   co_return get_status();
 }
 
-// has_capacity() keeps an entry below a quarter of the ring, so half remains for the copies.
+// has_capacity() keeps most entries below a quarter of the ring, so half remains for the copies.
 // Because space is checked before sealing, a checkpoint never waits for an entry that waits for the
 // checkpoint.
 bool WriteAheadLog::can_seal() const {
@@ -291,21 +270,67 @@ bool WriteAheadLog::can_seal() const {
 
 Task<> WriteAheadLog::run_committer() {
   while (!failure_) {
-    if (!commit_deadline_ || !can_seal()) {
+    Result<> result;
+    if (needs_new_format()) {
+      result = co_await switch_format();
+    } else if (!commit_deadline_ || !can_seal()) {
       co_await committer_wakeup_.wait();
-    } else if (cancellation_deadline_ && staged_size_ >= kMinDelayedStagedSize &&
+    } else if (cancellation_deadline_ && staged_blocks_.get_size() >= kMinDelayedStagedSize &&
                environment_.loop.get_time() < *cancellation_deadline_) {
       co_await committer_wakeup_.wait_until(*cancellation_deadline_);
-    } else if ((is_commit_started_ && durable_sequence_ == next_sequence_ - 1) ||
-               environment_.loop.get_time() >= *commit_deadline_) {
-      seal_transaction();
-    } else {
+    } else if ((!is_commit_started_ || durable_sequence_ < next_sequence_ - 1) &&
+               environment_.loop.get_time() < *commit_deadline_) {
       co_await committer_wakeup_.wait_until(*commit_deadline_);
+    } else if (!try_seal_transaction()) {
+      count_probe("wal.entry_awaits_empty_ring");
+      result = head_position_ == header_.tail_position
+                   ? make_error(EIO, "a transaction of {} sectors exceeds the log",
+                                updated_sectors_.size())
+                   : co_await trim_ring();
+    }
+    if (!result) {
+      fail(result.error());
     }
   }
 }
 
-void WriteAheadLog::seal_transaction() {
+Task<Result<>> WriteAheadLog::switch_format() {
+  count_probe("wal.format_switched");
+  CO_TRY(co_await trim_ring());
+  co_return co_await restart_ring();
+}
+
+// `entry` still lacks the updates of the running transaction. Returns false if they do not fit.
+bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
+  size_t update_size = 0;
+  for (const SectorPtr& sector : updated_sectors_) {
+    update_size += sector->pending_ ? get_encoded_update_size(*sector->pending_) : 0;
+  }
+  // Without an update, no home could show a replay that the blocks may have been reused.
+  if (update_size > 0) {
+    staged_blocks_.describe_in(entry);
+  }
+  const auto fits_ring = [&] {
+    const uint64_t size = get_framed_size(get_max_entry_size(entry) + update_size, superblock_);
+    return head_position_ + size - header_.tail_position <= get_mirrored_ring_size(superblock_);
+  };
+  if (update_size > 0 && head_position_ >= next_retention_position_) {
+    for (const SectorPtr& sector : retained_sectors_) {
+      if (!sector->pending_) {
+        entry.retained_sectors.push_back({sector->offset_, sector->logged_});
+      }
+    }
+    if (fits_ring()) {
+      next_retention_position_ = head_position_ + (get_mirrored_ring_size(superblock_) / 3);
+    } else {
+      entry.retained_sectors.clear();
+    }
+  }
+  return fits_ring();
+}
+
+// Returns false if the entry has to wait for a checkpoint.
+bool WriteAheadLog::try_seal_transaction() {
   while (!dirty_objects_.empty()) {
     dirty_objects_.front().serialize_if_dirty();
   }
@@ -313,6 +338,9 @@ void WriteAheadLog::seal_transaction() {
                  .sequence = next_sequence_,
                  .durable_sequence = durable_sequence_,
                  .protocol_version = protocol_version_};
+  if (header_.has_format_2() && !add_format_2_fields(entry)) {
+    return false;
+  }
   entry.updates.reserve(updated_sectors_.size());
   for (const SectorPtr& sector : updated_sectors_) {
     if (sector->pending_) {
@@ -324,59 +352,59 @@ void WriteAheadLog::seal_transaction() {
     }
   }
   updated_sectors_.clear();
-  std::vector<StagedBlocks> staged_blocks = std::exchange(staged_blocks_, {});
+  std::vector<DiskWrite> block_writes = std::exchange(staged_blocks_, {}).take_writes();
   change_count_ = 0;
-  staged_size_ = 0;
   commit_deadline_.reset();
   is_commit_started_ = false;
   cancellation_deadline_.reset();
   ++seal_count_;
   commit_progress_.notify_all();
-  if (entry.updates.empty() && staged_blocks.empty()) {
-    return;
+  if (!entry.updates.empty() || !block_writes.empty()) {
+    append_entry(entry, std::move(block_writes));
   }
-
-  const uint64_t ring_size = get_log_ring_size(superblock_);
-  Buffer encoded = Buffer::copy_from(encode_log_entry(entry, superblock_));
-  CHECK(head_position_ + encoded.size() - header_.tail_position <= ring_size);
-  const bool was_empty = head_position_ == header_.tail_position;
-  const uint64_t position = std::exchange(head_position_, head_position_ + encoded.size());
-  ++next_sequence_;
-  if (was_empty || head_position_ - header_.tail_position > ring_size / 8) {
-    checkpointer_wakeup_.notify_all();
-  }
-  tasks_.spawn(write_transaction(
-      {.sequence = entry.sequence,
-       .position = position,
-       .has_copy = head_position_ - header_.tail_position <= get_log_copy_distance(superblock_),
-       .encoded_entry = std::move(encoded),
-       .staged_blocks = std::move(staged_blocks)}));
+  return true;
 }
 
-Task<Result<>> WriteAheadLog::write_blocks(std::vector<StagedBlocks> staged_blocks) {
-  std::vector<Task<Result<>>> writes;
-  writes.reserve(staged_blocks.size());
-  for (StagedBlocks& staged : staged_blocks) {
-    writes.push_back(
-        disk_.write(staged.first_block * kBlockSize, std::move(staged.data), Durability::kDurable));
+void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> block_writes) {
+  const uint64_t ring_size = get_log_ring_size(superblock_);
+  const uint64_t position = head_position_;
+  const Buffer encoded = Buffer::copy_from(
+      header_.has_format_2() ? encode_log_sectors(encode_unpadded_log_entry(entry, superblock_),
+                                                  position, header_, superblock_, location_.slot)
+                             : encode_log_entry(entry, superblock_));
+  head_position_ += encoded.size();
+  const uint64_t used_size = head_position_ - header_.tail_position;
+  CHECK(used_size <= ring_size);
+  ++next_sequence_;
+  if (position == header_.tail_position || needs_early_checkpoint()) {
+    checkpointer_wakeup_.notify_all();
   }
-  return run_all(environment_.loop, std::move(writes));
+
+  SealedTransaction transaction{.sequence = entry.sequence};
+  (entry.hashed_blocks.empty() ? transaction.preceding_writes : transaction.writes) =
+      std::move(block_writes);
+  if (header_.has_format_2()) {
+    add_mirrored_ring_writes(transaction.writes, location_, position, encoded);
+  } else {
+    const uint64_t distance = get_log_copy_distance(superblock_);
+    add_plain_ring_writes(transaction.writes, location_, position, encoded);
+    transaction.has_copy = used_size <= distance;
+    if (transaction.has_copy) {
+      add_plain_ring_writes(transaction.writes, location_, position + distance, encoded);
+    }
+  }
+  tasks_.spawn(write_transaction(std::move(transaction)));
 }
 
 Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
-  // The blocks precede the entry, because no checksum can prove that they have arrived: their
-  // previous content is user data, which can have the same checksum.
-  Result<> result = co_await write_blocks(std::move(transaction.staged_blocks));
-  std::vector<RingWrite> writes{{transaction.position, transaction.encoded_entry}};
-  if (transaction.has_copy) {
-    writes.push_back(
-        {transaction.position + get_log_copy_distance(superblock_), transaction.encoded_entry});
-  } else if (result) {
+  Result<> result = co_await write_all(environment_.loop, location_.disk,
+                                       std::move(transaction.preceding_writes));
+  if (result && !transaction.has_copy) {
     // The entry can overlap the copy of an earlier one, whose write must not arrive later.
     result = co_await wait_until_durable(transaction.sequence - 1);
   }
   if (result) {
-    result = co_await write_to_ring(environment_.loop, disk_, superblock_, slot_, writes);
+    result = co_await write_all(environment_.loop, location_.disk, std::move(transaction.writes));
   }
   if (result) {
     // Replay stops at the first incomplete entry, so entries become durable in order.
@@ -531,6 +559,16 @@ Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
 
 Task<Result<>> WriteAheadLog::checkpoint() {
   CO_TRY(co_await commit());
+  CO_TRY(co_await trim_ring());
+  while (!failure_ && needs_new_format()) {
+    committer_wakeup_.notify_all();
+    co_await home_progress_.wait();
+  }
+  co_return get_status();
+}
+
+// Returns when the tail has passed every entry that is sealed now.
+Task<Result<>> WriteAheadLog::trim_ring() {
   const uint64_t sequence = next_sequence_ - 1;
   checkpoint_target_ = sequence;
   checkpointer_wakeup_.notify_all();
@@ -540,10 +578,13 @@ Task<Result<>> WriteAheadLog::checkpoint() {
   co_return get_status();
 }
 
+bool WriteAheadLog::needs_early_checkpoint() const {
+  return head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8;
+}
+
 Task<> WriteAheadLog::run_checkpointer() {
   const auto is_urgent = [this] {
-    return header_.tail_sequence <= checkpoint_target_ ||
-           head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8;
+    return header_.tail_sequence <= checkpoint_target_ || needs_early_checkpoint();
   };
   while (!failure_) {
     while (head_position_ == header_.tail_position) {
@@ -559,23 +600,21 @@ Task<> WriteAheadLog::run_checkpointer() {
 }
 
 Task<Result<>> WriteAheadLog::write_checkpoint() {
-  const LogHeader header{header_.log_id, head_position_, next_sequence_};
+  LogHeader header = header_;
+  header.tail_position = head_position_;
+  header.tail_sequence = next_sequence_;
   const auto sectors = std::views::values(unwritten_);
   CO_TRY(co_await write_all_home({sectors.begin(), sectors.end()}));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
   if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4) {
     count_probe("wal.log_full");
   }
-  CO_TRY(co_await write_header(header));
+  // The second copy keeps its tail. The sectors of later entries state the new one.
+  CO_TRY(co_await device_.write_sector(superblock_.get_log_offset(location_.slot),
+                                       {MetadataType::kLogHeader, 0, encode_log_header(header)}));
+  header_ = std::move(header);
   committer_wakeup_.notify_all();
   home_progress_.notify_all();
-  co_return {};
-}
-
-Task<Result<>> WriteAheadLog::write_header(LogHeader header) {
-  CO_TRY(co_await device_.write_sector(superblock_.get_log_offset(slot_),
-                                       {MetadataType::kLogHeader, 0, encode_log_header(header)}));
-  header_ = header;
   co_return {};
 }
 

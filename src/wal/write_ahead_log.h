@@ -5,10 +5,10 @@
 #include <functional>
 #include <memory>
 
-#include "format/log_entry.h"
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
 #include "wal/metadata_device.h"
+#include "wal/staged_blocks.h"
 
 namespace rollfs {
 
@@ -37,6 +37,7 @@ class Sector {
   uint64_t logged_sequence_ = 0;
   uint64_t home_version_;
   bool is_being_written_ = false;
+  bool is_retained_ = false;
 };
 
 using SectorPtr = std::shared_ptr<Sector>;
@@ -75,7 +76,9 @@ class WriteAheadLog {
   WriteAheadLog(Environment environment, BlockDevice& disk, const Superblock& superblock,
                 SlotIndex slot, std::function<void(const Error&)> handle_failure);
 
-  // Starts a new log in the slot, whose previous one must be closed or replayed.
+  // Starts a new log in the slot, whose previous one must be closed or replayed. If the volume gets
+  // format 2 later, the next commit or checkpoint() starts another one, which continues the
+  // sequence.
   Task<Result<>> open();
   // Writes everything home and marks the log as empty. Nothing may change meanwhile.
   Task<Result<>> close();
@@ -84,10 +87,19 @@ class WriteAheadLog {
   // Returns the newest state of `count` consecutive sectors, reading them if necessary.
   Task<Result<std::vector<SectorPtr>>> load_sectors(uint64_t offset, size_t count);
   Task<Result<SectorPtr>> load_sector(uint64_t offset);
+  // Writes a sector that cannot be loaded directly home, since replay leaves a damaged home alone.
+  Task<Result<SectorPtr>> replace_damaged_sector(uint64_t offset, MetadataType type, Bytes payload);
 
   void mark_dirty(Serializable& object);
   void update_sector(const SectorPtr& sector, MetadataType type, Bytes payload);
-  // Writes `data` to newly allocated blocks as part of the running transaction.
+  // A ring of format 2 always has a copy of each retained sector, with which a replay restores a
+  // damaged home. For a few sectors of the own slot: its header, its table and its pending names.
+  void set_retained(const SectorPtr& sector, bool is_retained);
+  // If the sector at `offset` is retained, has the next checkpoint overwrite its damaged home.
+  void rewrite_retained_sector(uint64_t offset);
+  // Writes `data` to newly allocated blocks as part of the running transaction. Pass the
+  // compute_block_hash() of each block only if readers verify it. If every block of a transaction
+  // has one, the commit takes one disk round trip instead of two.
   void stage_blocks(BlockNumber first_block, const Buffer& data,
                     std::span<const uint64_t> block_hashes = {});
 
@@ -134,6 +146,7 @@ class WriteAheadLog {
   // Commits, writes every sector home and trims the log.
   Task<Result<>> checkpoint();
 
+  [[nodiscard]] uint64_t get_log_id() const { return header_.log_id; }
   [[nodiscard]] uint64_t get_running_sequence() const { return next_sequence_; }
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The transactions up to this one are at home. Not even the loss of the log undoes them, so the
@@ -141,21 +154,21 @@ class WriteAheadLog {
   [[nodiscard]] uint64_t get_settled_sequence() const { return header_.tail_sequence - 1; }
 
  private:
-  // The consecutive blocks of one disk write.
-  struct StagedBlocks {
-    BlockNumber first_block = 0;
-    uint64_t block_count = 0;
-    BufferList data;
-  };
-
   struct SealedTransaction {
     uint64_t sequence = 0;
-    uint64_t position = 0;
-    bool has_copy = false;
-    Buffer encoded_entry;
-    std::vector<StagedBlocks> staged_blocks;
+    bool has_copy = true;
+    // The blocks that a replay cannot verify. They are durable before the entry is written.
+    std::vector<DiskWrite> preceding_writes;
+    std::vector<DiskWrite> writes;
   };
 
+  [[nodiscard]] bool needs_new_format() const {
+    return superblock_.has_format_2 && !header_.has_format_2();
+  }
+  Task<Result<>> switch_format();
+  Task<Result<>> restart_ring();
+
+  void add_to_transaction(const SectorPtr& sector, MetadataType type, Bytes payload);
   [[nodiscard]] bool is_transaction_full() const;
   [[nodiscard]] bool can_seal() const;
   void schedule_commit();
@@ -164,26 +177,27 @@ class WriteAheadLog {
   [[nodiscard]] Result<> get_status() const;
 
   Task<> run_committer();
-  void seal_transaction();
-  Task<Result<>> write_blocks(std::vector<StagedBlocks> staged_blocks);
+  bool add_format_2_fields(LogEntry& entry);
+  bool try_seal_transaction();
+  void append_entry(const LogEntry& entry, std::vector<DiskWrite> block_writes);
   Task<> write_transaction(SealedTransaction transaction);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
   Task<Result<>> wait_until_durable(uint64_t sequence);
 
   Task<> commit_and_flush(uint64_t offset);
+  Task<Result<>> trim_ring();
+  [[nodiscard]] bool needs_early_checkpoint() const;
   Task<> run_checkpointer();
   Task<Result<>> write_checkpoint();
   Task<Result<>> write_home(SectorPtr sector);
   Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
   void start_home_writes(std::vector<SectorPtr> sectors);
   Task<> run_home_write(std::vector<SectorPtr> sectors);
-  Task<Result<>> write_header(LogHeader header);
 
   Environment environment_;
-  BlockDevice& disk_;
   const Superblock& superblock_;
   MetadataDevice device_;
-  SlotIndex slot_;
+  LogLocation location_;
   std::function<void(const Error&)> handle_failure_;
   std::optional<Error> failure_;
   ProtocolVersion protocol_version_;
@@ -191,9 +205,8 @@ class WriteAheadLog {
   // The running transaction.
   IntrusiveList<Serializable> dirty_objects_;
   std::vector<SectorPtr> updated_sectors_;
-  std::vector<StagedBlocks> staged_blocks_;
-  size_t change_count_ = 0;  // An upper bound of the number of updated sectors.
-  uint64_t staged_size_ = 0;
+  StagedBlocks staged_blocks_;
+  size_t change_count_ = 0;                   // An upper bound of the number of updated sectors.
   std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
   bool is_commit_started_ = false;
   std::optional<TimePoint> cancellation_deadline_;
@@ -201,6 +214,8 @@ class WriteAheadLog {
 
   // The sectors that are newer than their home, by offset.
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;
+  std::vector<SectorPtr> retained_sectors_;
+  uint64_t next_retention_position_ = 0;  // The first entry from here on repeats those.
 
   LogHeader header_;  // As on the disk.
   uint64_t head_position_ = 0;

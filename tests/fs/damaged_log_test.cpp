@@ -9,7 +9,7 @@ constexpr Duration kRequestTimeout = 30s;
 class DamagedLogTest : public FilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.frontend = {.request_timeout = kRequestTimeout}});
+    start_cluster({.frontend = {.request_timeout = kRequestTimeout}, .format = 1});
     ASSERT_OK(get_node(2).write_file("/file", "old"));
     for (const size_t index : {0, 1, 2}) {
       file_ = require_value(get_node(index).open_file("/file"));

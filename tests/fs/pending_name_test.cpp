@@ -19,7 +19,8 @@ class PendingNameTest : public SeededFilesystemTest {
   void SetUp() override {
     start_cluster({.node_count = kNodeCount,
                    .seed = GetParam(),
-                   .mount = {.filesystem = {.is_writeback = is_writeback_}}});
+                   .mount = {.filesystem = {.is_writeback = is_writeback_}},
+                   .format = format_});
     prepare_directory();
   }
 
@@ -68,7 +69,16 @@ class PendingNameTest : public SeededFilesystemTest {
   InodeId directory_;
   size_t scratch_file_count_ = 0;
   bool is_writeback_ = false;
+  std::optional<uint32_t> format_;
 };
+
+// Its log keeps no copy of the slot.
+class Format1PendingNameTest : public PendingNameTest {
+ protected:
+  Format1PendingNameTest() { format_ = 1; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Format1PendingNameTest, testing::Range<uint64_t>(1, 6));
 
 class WritebackPendingNameTest : public PendingNameTest {
  protected:
@@ -347,7 +357,29 @@ TEST_P(SmallVolumePendingNameTest, ListingSplitsBucketsWithoutAFreeInode) {
 }
 
 // Odd seeds damage the header of the slot, and even ones its table.
-TEST_P(PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
+TEST_P(PendingNameTest, ReplayRestoresEachDamagedSectorThatLeadsToTheName) {
+  const InodeId file = create_committed_name();
+  cluster_->advance_clock(10s);  // Ends with a checkpoint.
+  const SlotIndex slot = get_node(1).get_status().id->slot;
+  get_node(1).kill();
+  const Superblock& superblock = cluster_->get_superblock();
+  std::vector offsets{superblock.get_slot_table_offset(slot),
+                      superblock.get_slot_header_offset(slot)};
+  const Metadata table = require_value(
+      decode_metadata(cluster_->get_disk().read_image(offsets.front(), superblock.sector_size),
+                      superblock.volume_id, offsets.front()));
+  for (const SlotEntry& entry : require_value(decode_slot_sector(table, superblock))) {
+    if (entry.kind == SlotEntryKind::kPendingNames) {
+      offsets.push_back(superblock.get_record_offset(entry.number));
+    }
+  }
+  cluster_->get_disk().write_image(offsets.at(GetParam() % 3) + 40, as_bytes("damaged!"));
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_EQ(require_value(find_file(2)), file);
+  EXPECT_THAT(require_value(get_node(3).list_directory("/shared")), testing::ElementsAre("file"));
+}
+
+TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
   ASSERT_OK(get_node(0).write_file("/shared/intact", "data"));
   const InodeId file = create_committed_name();
   cluster_->advance_clock(10s);  // Ends with a checkpoint.

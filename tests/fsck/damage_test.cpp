@@ -370,8 +370,9 @@ TEST_F(DamageTest, FindsLinkedFileListedAsOrphan) {
 }
 
 TEST_F(DamageTest, FindsOpenLogThatNobodyWillReplay) {
-  editor_.write_metadata(superblock_.get_log_offset(2), superblock_.sector_size,
-                         {MetadataType::kLogHeader, 0, encode_log_header({.log_id = 7})});
+  editor_.write_metadata(
+      superblock_.get_log_offset(2), superblock_.sector_size,
+      {MetadataType::kLogHeader, 0, encode_log_header({.log_id = 7, .generation = 2})});
   expect_problem("will not have it replayed");
 }
 

@@ -89,7 +89,8 @@ class StructureFinder {
       add_log_sector("log_entry",
                      get_log_ring_offset(superblock_, slot) +
                          ((header.tail_position + (index * superblock_.sector_size)) %
-                          get_log_ring_size(superblock_)),
+                          (header.has_format_2() ? get_mirrored_ring_size(superblock_)
+                                                 : get_log_ring_size(superblock_))),
                      slot);
     }
   }
@@ -167,7 +168,9 @@ class DamageGenerator {
     disk_.write_image(target.offset, bytes);
     if (type == "log_entry") {  // Otherwise the replay would restore it from its copy.
       const uint64_t ring_offset = get_log_ring_offset(superblock_, target.slot);
-      const uint64_t position = target.offset - ring_offset + get_log_copy_distance(superblock_);
+      const uint64_t position = target.offset - ring_offset +
+                                (superblock_.has_format_2 ? get_mirrored_ring_size(superblock_)
+                                                          : get_log_copy_distance(superblock_));
       disk_.write_image(ring_offset + (position % get_log_ring_size(superblock_)), bytes);
     }
     count_probe(fmt::format("damage.{}.{}", type, kind));

@@ -49,11 +49,11 @@ class NodeVersionTest : public testing::TestWithParam<uint64_t> {
     SimulatedProcess& tool = cluster_.get_tool_process();
     const auto device = cluster_.get_disk().open_device(tool);
     return cluster_.get_simulator()
-        .run_task(tool, read_unapplied_updates(tool.get_environment().loop, *device,
-                                               cluster_.get_superblock(),
-                                               node.get_status().id.value_or(NodeId{}).slot))
+        .run_task(tool,
+                  plan_replay({tool.get_environment().loop, *device, cluster_.get_superblock(),
+                               node.get_status().id.value_or(NodeId{}).slot}))
         .value()
-        .size();
+        .updates.size();
   }
 
   SimulatedCluster cluster_{{.node_count = 4, .seed = GetParam(), .initial_protocol = kOld}};

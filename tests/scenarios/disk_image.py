@@ -12,8 +12,10 @@ from fault_cluster import BINARY, MIB, Cluster, read_file
 
 CHUNK_SIZE, STRIPE_COUNT, SECTOR_SIZE, BLOCK_SIZE = 4 * MIB, 31, 512, 4096
 BITS_PER_BITMAP_SECTOR = 3840
-# These describe the log of slot 0.
-LOG_OFFSET, LOG_COPY_DISTANCE = 2 * MIB, (MIB - BLOCK_SIZE) // 2
+# These describe the log of slot 0, in format 2.
+LOG_OFFSET, RING_SIZE = 2 * MIB, MIB // 2 - BLOCK_SIZE
+RING_OFFSET = LOG_OFFSET + BLOCK_SIZE
+LOG_SECTOR_HEADER = struct.Struct("<IQQHH")
 CHECKPOINT_TIMEOUT = 3  # A node checkpoints its log after 1 s.
 
 
@@ -57,16 +59,30 @@ class Layout:
         return self.group_offsets[group] + self.header_and_bitmaps_size + index * SECTOR_SIZE
 
 
+def read_log_entries(cluster: Cluster) -> dict[int, bytes]:
+    """Returns the entries of log 0 by disk offset. It was opened once, and has not wrapped."""
+    ring = access_image(cluster, RING_OFFSET, RING_SIZE)
+    entries: dict[int, bytes] = {}
+    for position in range(0, RING_SIZE, SECTOR_SIZE):
+        _, log_id, _, entry_distance, _ = LOG_SECTOR_HEADER.unpack_from(ring, position)
+        if log_id == 0:
+            break
+        offset = RING_OFFSET + position - entry_distance * SECTOR_SIZE
+        payload = ring[position + LOG_SECTOR_HEADER.size : position + SECTOR_SIZE]
+        entries[offset] = entries.get(offset, b"") + payload
+    return entries
+
+
 def list_log_entries(cluster: Cluster) -> list[int]:
-    """Returns the offsets of the entries of log 0, whose ring has not wrapped."""
-    offsets = [LOG_OFFSET + BLOCK_SIZE]
-    while entry_size := struct.unpack("<I", access_image(cluster, offsets[-1] + 4, 4))[0]:
-        offsets.append(offsets[-1] + -(-entry_size // SECTOR_SIZE) * SECTOR_SIZE)
-    return offsets[:-1]
+    return list(read_log_entries(cluster))
+
+
+def flip_bit(cluster: Cluster, offset: int) -> None:
+    access_image(cluster, offset, data=bytes([access_image(cluster, offset, 1)[0] ^ 1]))
 
 
 def damage_entry_and_copy(cluster: Cluster, offset: int) -> None:
-    for distance in (0, LOG_COPY_DISTANCE):
+    for distance in (0, RING_SIZE):
         access_image(cluster, offset + distance + 100, data=b"damaged!")
 
 

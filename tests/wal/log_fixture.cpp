@@ -1,5 +1,6 @@
 #include "wal/log_fixture.h"
 
+#include "base/block_hash.h"
 #include "base/checksum.h"
 #include "wal/replay.h"
 
@@ -61,6 +62,12 @@ SectorPtr LogTest::load_sector(size_t index) {
 
 void LogTest::update_sector(const SectorPtr& sector, std::string_view text) {
   log_->update_sector(sector, MetadataType::kInode, make_metadata(0, text).payload);
+}
+
+void LogTest::stage_block(size_t index, uint64_t value) {
+  const Buffer block = make_block(value);
+  const uint64_t hash = compute_block_hash(block.get_span(), superblock_.get_checksum_seed());
+  log_->stage_blocks(get_block_number(index), block, {&hash, 1});
 }
 
 Metadata LogTest::read_metadata(uint64_t offset) {

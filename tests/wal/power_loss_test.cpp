@@ -12,7 +12,9 @@ class PowerLossTest : public LogTest {
   // The first blocks of each round have a previous content with the checksum of the new one.
   static constexpr size_t kRecycledBlockCount = 256;
 
-  PowerLossTest() : LogTest(GetParam() % 2 == 0 ? 4096 : 512) {}
+  PowerLossTest() : LogTest(GetParam() % 2 == 0 ? 4096 : 512) {
+    superblock_.has_format_2 = GetParam() > 4;
+  }
 
   // Sector 0 thus holds the number of the last operation.
   static bool updates_sector(uint64_t operation, size_t index) {
@@ -25,7 +27,7 @@ class PowerLossTest : public LogTest {
       co_await sleep_for(get_loop(), Duration(generate_below(1'000'000)));
       EXPECT_OK(co_await log_->wait_for_capacity());
       const uint64_t operation = ++started_count_;
-      log_->stage_blocks(get_block_number(operation), make_block(operation + round_salt_));
+      stage_block(operation, operation + round_salt_);
       for (size_t index = 0; index < kSectorCount; ++index) {
         if (updates_sector(operation, index)) {
           update_sector(sectors[index], fmt::format("{:<400}", operation));
@@ -62,7 +64,7 @@ class PowerLossTest : public LogTest {
   uint64_t round_salt_ = 0;  // Distinguishes a block from that of a lost operation with its number.
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, testing::Range<uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, testing::Range<uint64_t>(1, 9));
 
 TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
   disk_.set_latency(100us, 2ms);
@@ -88,6 +90,7 @@ TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
     started_count_ = acknowledged_count_ = last_operation;
   }
   EXPECT_GT(probes_.get_count("wal.entry_after_gap"), 0);
+  EXPECT_EQ(probes_.get_count("wal.entry_without_its_blocks") > 0, superblock_.has_format_2);
 }
 
 }  // namespace

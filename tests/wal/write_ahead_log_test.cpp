@@ -28,6 +28,7 @@ TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
   ASSERT_OK(commit());
   update_sector(first, "uncommitted");
   update_sector(second, "uncommitted");
+  const uint64_t log_id = log_->get_log_id();
   crash_node();
   ASSERT_EQ(read_home(0), Metadata{});
 
@@ -35,7 +36,7 @@ TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
   EXPECT_EQ(read_home(0), make_metadata(2, "committed"));
   EXPECT_EQ(read_home(1), Metadata{});
   EXPECT_TRUE(has_block(0, 7));
-  EXPECT_EQ(read_log_header(), LogHeader{});
+  EXPECT_EQ(read_log_header(), (LogHeader{.replays = {{log_id, 2}}}));
 }
 
 TEST_P(WriteAheadLogTest, ChangesThatCancelWriteNothing) {

@@ -1,7 +1,7 @@
 #include "fs/directory/adoption_barrier.h"
 
 #include "base/probe.h"
-#include "format/slot.h"
+#include "fs/space/slot_repair.h"
 
 namespace rollfs {
 namespace {
@@ -48,19 +48,10 @@ Task<Result<>> AdoptionBarrier::wait_until_open() {
 // The headers are read without their locks: a replay has written them home.
 Task<Result<>> AdoptionBarrier::check_slots(const View& view, SlotIndex begin, SlotIndex end,
                                             std::set<SlotIndex>& slots) const {
-  const Result<std::vector<Metadata>> sectors = co_await volume_.get_device().read_sectors(
-      volume_.superblock.get_slot_header_offset(begin), end - begin);
-  if (!sectors && sectors.error().code != kErrorCorrupt) {
-    co_return Failure(sectors.error());
-  }
-  if (!sectors && end - begin > 1) {
-    const SlotIndex middle = (begin + end) / 2;
-    CO_TRY(co_await check_slots(view, begin, middle, slots));
-    co_return co_await check_slots(view, middle, end, slots);
-  }
+  const std::vector<Result<SlotHeader>> headers =
+      CO_TRY(co_await read_slot_headers(volume_, begin, end - begin));
   for (SlotIndex slot = begin; slot < end; ++slot) {
-    const Result<SlotHeader> header =
-        decode_slot_header(sectors ? (*sectors)[slot - begin] : Metadata(), volume_.superblock);
+    const Result<SlotHeader>& header = headers[slot - begin];
     // A member has read its header, and writes it again.
     if (header ? header->pending_name_incarnation == kUnreadableNames
                : slots.contains(slot) && view.find_member_in_slot(slot) == nullptr) {

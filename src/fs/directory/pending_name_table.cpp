@@ -19,6 +19,7 @@ Task<Result<>> read_record(const Volume& volume, RecordNumber number, AbandonedR
 void PendingNameTable::Record::serialize() {
   stored_count = names.size();
   log.update_sector(sector, MetadataType::kPendingNames, encode_pending_names(names));
+  log.set_retained(sector, true);
 }
 
 const PendingName* PendingNameTable::find(NameKey key) const {
@@ -100,6 +101,7 @@ void PendingNameTable::adopt_records(SlotTable& source, std::vector<AbandonedRec
       continue;
     }
     Record& record = records_.emplace_back(volume_.log, position, std::move(abandoned.sector));
+    volume_.log.set_retained(record.sector, true);
     record.stored_count = abandoned.names.size();
     for (PendingName& name : abandoned.names) {
       append_name(record, std::move(name));
@@ -112,6 +114,7 @@ void PendingNameTable::adopt_records(SlotTable& source, std::vector<AbandonedRec
 void PendingNameTable::free_record(TablePosition position, const SectorPtr& sector) {
   // A repair would restore the last names of the record.
   volume_.log.update_sector(sector, MetadataType::kFreeRecord, {});
+  volume_.log.set_retained(sector, false);
   const RecordNumber number = table_.get_entry(position).number;
   table_.replace(position, {SlotEntryKind::kFreeRecord, number});
   space_.get_records().add({number, 1, position});

@@ -79,16 +79,10 @@ std::vector<RecordClaim> RecordPool::claim_last(size_t count) {
 Task<Result<>> RecordPool::load_sector(RecordClaim& claim) {
   Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
   if (!sector && sector.error().code == kErrorCorrupt) {
-    // Only its version matters. The time in nanoseconds exceeds any version counted from 0.
     log_warning("overwriting the unused record {}: {}", claim.get_number(),
                 sector.error().to_string());
-    const auto version =
-        static_cast<uint64_t>(volume_.get_loop().get_wall_time().time_since_epoch().count());
-    const uint64_t offset = volume_.superblock.get_record_offset(claim.get_number());
-    const Metadata free_record{MetadataType::kFreeRecord, version};
-    // Replay would not write the record while its home is damaged.
-    CO_TRY(co_await volume_.get_device().write_sector(offset, free_record));
-    sector = std::make_shared<Sector>(offset, free_record);
+    sector = co_await volume_.log.replace_damaged_sector(
+        volume_.superblock.get_record_offset(claim.get_number()), MetadataType::kFreeRecord, {});
   }
   SectorPtr loaded = CO_TRY(std::move(sector));
   CO_TRY(co_await initialize_records(volume_.log, {&loaded, 1}));

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "runtime/combinators.h"
+#include "wal/log_headers.h"
 
 namespace rollfs {
 namespace {
@@ -20,9 +21,9 @@ constexpr SnapshotSection kExcessOrphanSection{"fs.excess_orphans"};
 
 Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
   while (true) {
-    const Metadata sector =
-        CO_TRY(co_await volume.get_device().read_sector(volume.superblock.get_log_offset(slot)));
-    if (CO_TRY(decode_log_header(sector, volume.superblock)).log_id == LogHeader::kClosed) {
+    const StoredLogHeader stored =
+        CO_TRY(co_await read_log_header({volume.get_loop(), volume.disk, volume.superblock, slot}));
+    if (stored.header.log_id == LogHeader::kClosed) {
       co_return {};
     }
     co_await sleep_for(volume.get_loop(), kReleasePollInterval);
@@ -121,10 +122,12 @@ size_t SlotAdopter::count_excess_orphans() {
 // Moves the entries into this node's table, so that the slot is free for the next member at once.
 Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   const bool was_occupied = volume_.view->find_member_in_slot(slot) != nullptr;
-  const SectorPtr sector =
-      CO_TRY(co_await volume_.log.load_sector(volume_.superblock.get_slot_header_offset(slot)));
-  const SlotHeader header = CO_TRY(decode_slot_header(sector->get_content(), volume_.superblock));
-  if (header.entry_count == 0 && header.cached_block_count == 0) {
+  const Result<SectorPtr> sector =
+      co_await volume_.log.load_sector(volume_.superblock.get_slot_header_offset(slot));
+  // SlotTable::load() repairs or reports a header that cannot be read.
+  const Result<SlotHeader> header =
+      decode_slot_header(sector ? (*sector)->get_content() : Metadata{}, volume_.superblock);
+  if (header && header->entry_count == 0 && header->cached_block_count == 0) {
     co_return {};
   }
   // A new member of the slot holds the lock for as long as it stays, so this must not wait.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fs/space/slot_repair.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -11,6 +12,8 @@ namespace {
 // The orphans and the kExtension entries stay between these parts of an extended table, in eighths.
 constexpr size_t kMinExtendedLoad = 2;
 constexpr size_t kMaxExtendedLoad = 3;
+// The log retains this much of the table of its slot, and each sector that lists pending names.
+constexpr uint64_t kRetainedTableSize = 16 * kKiB;
 
 Task<Result<>> load_record_into(const Volume& volume, RecordNumber number, SectorPtr& sector) {
   sector = CO_TRY(co_await volume.load_record(number));
@@ -19,8 +22,12 @@ Task<Result<>> load_record_into(const Volume& volume, RecordNumber number, Secto
 
 }  // namespace
 
-Task<Result<>> SlotTable::load() {
+Task<Result<>> SlotTable::read_sectors() {
   const Superblock& superblock = volume_.superblock;
+  sectors_.clear();
+  extensions_.clear();
+  empty_positions_ = {};
+  empty_extension_positions_.clear();
   header_sector_ =
       CO_TRY(co_await volume_.log.load_sector(superblock.get_slot_header_offset(slot_)));
   header_ = CO_TRY(decode_slot_header(header_sector_->get_content(), superblock));
@@ -30,7 +37,19 @@ Task<Result<>> SlotTable::load() {
     std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector->get_content(), superblock));
     add_sector(sector, std::move(entries));
   }
-  CO_TRY(co_await load_extensions());
+  co_return co_await load_extensions();
+}
+
+Task<Result<>> SlotTable::load() {
+  // The repair reads everything again, so it also reports any other error.
+  if (const Result<> result = co_await read_sectors(); !result) {
+    CO_TRY(co_await repair_slot(volume_, slot_));
+    CO_TRY(co_await read_sectors());
+  }
+  volume_.log.set_retained(header_sector_, slot_ == volume_.slot);
+  for (const TableSector& sector : sectors_) {
+    sector.update_retention();
+  }
   const std::vector<TablePosition> positions = list_positions();
   orphan_count_ =
       std::ranges::count(positions, SlotEntryKind::kOrphan,
@@ -90,7 +109,7 @@ void SlotTable::insert_extension(TablePosition link_position, const SectorPtr& s
       empty_extension_positions_.insert(sector_index * entries_per_sector_ + index);
     }
   }
-  extensions_.try_emplace(sector_index, volume_.log, sector, std::move(entries))
+  extensions_.try_emplace(sector_index, volume_, sector, std::move(entries))
       .first->second.link_position = link_position;
 }
 
@@ -141,7 +160,7 @@ void SlotTable::add_sector(SectorPtr sector, std::vector<SlotEntry> entries) {
       empty_positions_.push(sectors_.size() * entries_per_sector_ + index);
     }
   }
-  sectors_.emplace_back(volume_.log, std::move(sector), std::move(entries));
+  sectors_.emplace_back(volume_, std::move(sector), std::move(entries));
 }
 
 TablePosition SlotTable::take_empty_position() {
@@ -295,7 +314,19 @@ void SlotTable::serialize() {
 }
 
 void SlotTable::TableSector::serialize() {
-  log.update_sector(sector, MetadataType::kSlotTable, encode_slot_sector(entries));
+  volume.log.update_sector(sector, MetadataType::kSlotTable, encode_slot_sector(entries));
+  update_retention();
+}
+
+void SlotTable::TableSector::update_retention() const {
+  const uint64_t offset =
+      sector->get_offset() - volume.superblock.get_slot_table_offset(volume.slot);
+  const auto lists_pending_names = [this] {
+    return std::ranges::count(entries, SlotEntryKind::kPendingNames, &SlotEntry::kind) > 0;
+  };
+  volume.log.set_retained(
+      sector, offset < kRetainedTableSize ||
+                  (offset < volume.superblock.slot_table_size && lists_pending_names()));
 }
 
 }  // namespace rollfs

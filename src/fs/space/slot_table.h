@@ -61,11 +61,12 @@ class SlotTable : private Serializable {
 
  private:
   struct TableSector : Serializable {
-    TableSector(WriteAheadLog& sector_log, SectorPtr home, std::vector<SlotEntry> content)
-        : log(sector_log), sector(std::move(home)), entries(std::move(content)) {}
+    TableSector(const Volume& sector_volume, SectorPtr home, std::vector<SlotEntry> content)
+        : volume(sector_volume), sector(std::move(home)), entries(std::move(content)) {}
     void serialize() override;
+    void update_retention() const;
 
-    WriteAheadLog& log;
+    const Volume& volume;
     SectorPtr sector;
     std::vector<SlotEntry> entries;
   };
@@ -82,6 +83,7 @@ class SlotTable : private Serializable {
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
   void insert_extension(TablePosition link_position, const SectorPtr& sector,
                         std::vector<SlotEntry> entries);
+  Task<Result<>> read_sectors();
   Task<Result<>> load_extensions();
   TablePosition take_empty_position();
   [[nodiscard]] TablePosition resolve_position(TablePosition position) const;

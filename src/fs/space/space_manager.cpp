@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/space/slot_repair.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
@@ -67,14 +68,11 @@ struct UsedUnits {
 };
 
 Task<Result<UsedUnits>> read_used_units(const Volume& volume, const SlotTable& table) {
-  const std::vector<Metadata> sectors = CO_TRY(co_await volume.get_device().read_sectors(
-      volume.superblock.get_slot_header_offset(0), volume.view->used_slot_count));
+  const std::vector<Result<SlotHeader>> headers =
+      CO_TRY(co_await read_slot_headers(volume, 0, volume.view->used_slot_count));
   UsedUnits used;
-  for (size_t slot = 0; slot < sectors.size(); ++slot) {
-    SlotHeader header = table.get_header();
-    if (slot != volume.slot) {
-      header = CO_TRY(decode_slot_header(sectors[slot], volume.superblock));
-    }
+  for (size_t slot = 0; slot < headers.size(); ++slot) {
+    const SlotHeader header = slot == volume.slot ? table.get_header() : CO_TRY(headers[slot]);
     used.block_count += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
     used.record_count += header.used_record_count;
     used.has_unadopted_slot |=

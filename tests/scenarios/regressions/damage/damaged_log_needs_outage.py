@@ -5,38 +5,29 @@ The damaged entry belongs to another file. --control leaves the log intact.
 
 import os
 import signal
-import struct
 import subprocess
 import sys
 import time
-from typing import BinaryIO
 
-from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from disk_image import flip_bit, list_log_entries
+from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 IS_CONTROL = "--control" in sys.argv
-RING_OFFSET, SECTOR_SIZE = 2 * MIB + 4096, 512
-
-
-def find_log_end(stripe: BinaryIO) -> int:
-    offset = RING_OFFSET
-    while entry_size := struct.unpack("<I", os.pread(stripe, 4, offset + 4))[0]:
-        offset += -(-entry_size // SECTOR_SIZE) * SECTOR_SIZE
-    return offset
 
 
 def run_test() -> int:
-    with Cluster(2) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
+    with Cluster(2) as cluster:
         statuses = cluster.wait_until_healthy()
         writer = next(node for node, status in enumerate(statuses) if status["node_id"] == 0)
         write_file(cluster.get_path(writer, "asset"), b"data")
         time.sleep(3)
-        offset = find_log_end(stripe.fileno()) + 100
+        entry_index = len(list_log_entries(cluster))
         for index in range(3):
             write_file(cluster.get_path(writer, f"temporary{index}"), b"x")
         os.killpg(os.getpgid(statuses[writer]["pid"]), signal.SIGKILL)
         time.sleep(0.2)
         if not IS_CONTROL:
-            os.pwrite(stripe.fileno(), bytes([os.pread(stripe.fileno(), 1, offset)[0] ^ 1]), offset)
+            flip_bit(cluster, list_log_entries(cluster)[entry_index] + 100)
         time.sleep(10)
         url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
         repair = run_rollfs("fsck", url, "--repair", check=False)

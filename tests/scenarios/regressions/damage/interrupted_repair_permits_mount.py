@@ -14,33 +14,30 @@ import sys
 import time
 from typing import BinaryIO
 
+from disk_image import LOG_OFFSET, damage_entry_and_copy, read_log_entries
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 IS_CONTROL = "--control" in sys.argv
-LOG_OFFSET, BITMAP_TYPE, FILE_COUNT = 2 * MIB, 6, 200
-LOG_COPY_DISTANCE = (MIB - 4096) // 2
+BITMAP_TYPE, FILE_COUNT = 6, 200
 
 
-def list_bitmap_entries(stripe: BinaryIO) -> list:
-    """Returns the ring positions of the entries of log 0 that update a bitmap
-    (docs/disk-format.md).
-    """
-    ring, position, bitmap_positions = os.pread(stripe, MIB - 4096, LOG_OFFSET + 4096), 0, []
-    while entry_size := struct.unpack_from("<I", ring, position + 4)[0]:
-        update_position = position + 52
-        for _ in range(struct.unpack_from("<I", ring, position + 44)[0]):
-            update_type, payload_size = struct.unpack_from("<HH", ring, update_position + 16)
-            bitmap_positions += [position] * (update_type == BITMAP_TYPE)
+def list_bitmap_entries(cluster: Cluster) -> list[int]:
+    """Returns the offsets of the entries of log 0 that update a bitmap (docs/disk-format.md)."""
+    offsets = []
+    for offset, entry in read_log_entries(cluster).items():
+        update_position = 52
+        for _ in range(struct.unpack_from("<I", entry, 44)[0]):
+            update_type, payload_size = struct.unpack_from("<HH", entry, update_position + 16)
+            offsets += [offset] * (update_type == BITMAP_TYPE)
             update_position += 20 + payload_size
-        position += -(-entry_size // 512) * 512
-    return bitmap_positions
+    return offsets
 
 
-def write_until_refill(cluster: Cluster, stripe: BinaryIO) -> None:
+def write_until_refill(cluster: Cluster) -> None:
     """Writes until a later log entry confirms the refill of the block pool."""
     write_file(cluster.get_path(0, "first"), b"data")
-    initial_count = len(list_bitmap_entries(stripe))
-    while len(list_bitmap_entries(stripe)) == initial_count:
+    initial_count = len(list_bitmap_entries(cluster))
+    while len(list_bitmap_entries(cluster)) == initial_count:
         write_file(cluster.get_path(0, "large"), bytes(MIB), "ab")
     for _ in range(2):
         write_file(cluster.get_path(0, "large"), bytes(MIB), "ab")
@@ -91,12 +88,10 @@ def run_scenario() -> int:
         directory = cluster.directory
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
         with open(f"{directory}/image/stripe-00", "r+b") as stripe:
-            write_until_refill(cluster, stripe.fileno())
+            write_until_refill(cluster)
             os.killpg(process_group, signal.SIGKILL)
             run_rollfs("cluster", "down", directory)
-            position = list_bitmap_entries(stripe.fileno())[-1]
-            for offset in (position, position + LOG_COPY_DISTANCE):
-                os.pwrite(stripe.fileno(), b"damaged!", LOG_OFFSET + 4096 + offset + 100)
+            damage_entry_and_copy(cluster, list_bitmap_entries(cluster)[-1])
             assert "bad checksum" in run_rollfs("cluster", "fsck", directory, check=False).stdout
             repair_status = repair_image(f"{directory}/image", stripe.fileno())
 

@@ -8,33 +8,23 @@ the log intact.
 
 import os
 import signal
-import struct
 import sys
 import time
-from typing import BinaryIO
 
-from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from disk_image import damage_entry_and_copy, list_log_entries
+from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 IS_CONTROL = "--control" in sys.argv
-RING_OFFSET, OLD_CONTENT = 2 * MIB + 4096, b"old line\n" * 100
-LOG_COPY_DISTANCE = (MIB - 4096) // 2
-
-
-def find_log_end(stripe: BinaryIO) -> int:
-    """Returns the disk offset after the last entry of log 0, whose ring has not wrapped."""
-    offset = RING_OFFSET
-    while entry_size := struct.unpack("<I", os.pread(stripe, 4, offset + 4))[0]:
-        offset += -(-entry_size // 512) * 512
-    return offset
+OLD_CONTENT = b"old line\n" * 100
 
 
 def run_scenario() -> int:
-    with Cluster(1) as cluster, open(f"{cluster.directory}/image/stripe-00", "r+b") as stripe:
+    with Cluster(1) as cluster:
         process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
         path = cluster.get_path(0, "ledger")
         write_file(path, OLD_CONTENT)
         time.sleep(3)  # The node checkpoints its log after 1 s.
-        append_offset = find_log_end(stripe.fileno())
+        append_index = len(list_log_entries(cluster))
         write_file(path, b"new line\n", "ab")
         temporary_paths = [cluster.get_path(0, f"temporary-{index}") for index in range(5)]
         for temporary_path in temporary_paths:
@@ -45,8 +35,7 @@ def run_scenario() -> int:
         os.killpg(process_group, signal.SIGKILL)
         time.sleep(1)
         if not IS_CONTROL:
-            for offset in (append_offset, append_offset + LOG_COPY_DISTANCE):
-                os.pwrite(stripe.fileno(), b"damaged!", offset + 100)
+            damage_entry_and_copy(cluster, list_log_entries(cluster)[append_index])
         url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
         report = run_rollfs("fsck", url, "--repair").stdout
         cluster.control_node(0, "start")

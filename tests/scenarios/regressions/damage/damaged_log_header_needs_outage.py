@@ -1,4 +1,4 @@
-"""With a damaged log header, an intact file of a crashed node gives EIO until all nodes unmount."""
+"""With a damaged log header, the files of a crashed node stay readable."""
 
 import subprocess
 import time

@@ -1,4 +1,4 @@
-"""Damage to both copies of the last log entry undoes an fsynced write without an error."""
+"""Damage to both copies of the last log entry undoes no fsynced write without an error."""
 
 from disk_image import crash_all_nodes_at_exit, damage_entry_and_copy, list_log_entries
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
