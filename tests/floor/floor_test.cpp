@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "support/mount_namespace.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "tools/bench/farm.h"

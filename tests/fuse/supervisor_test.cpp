@@ -11,6 +11,7 @@
 #include "fuse/memory_filesystem.h"
 #include "fuse/posix_calls.h"
 #include "fuse/session.h"
+#include "support/mount_namespace.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "mount/clean_thread.h"
+#include "support/mount_namespace.h"
 #include "tools/cluster/fuse_mounts.h"
 #include "tools/cluster/process.h"
 #include "tools/cluster/text_file.h"

@@ -461,7 +461,7 @@ TEST_F(LiveUpgradeTest, KeepsServingAfterEachFailureOfTheNewBinary) {
   expect_failure(create_script(fmt::format("'{}' \"$@\"; true", ROLLFS_EXECUTABLE)),
                  "must use exec");
   expect_failure(create_fake_successor("hello incompatible"),
-                 R"(9\.9\.9 is incompatible: .*formats \[99\], but rollfs .* supports \[1)");
+                 R"(9\.9\.9 is incompatible: .*formats \[99\], but rollfs .* supports \[2)");
   for (const std::string step : {"hello", "preflight", "drain", "restore"}) {
     expect_failure(create_fake_successor(step + " crash"), "it was ended by signal 6");
     expect_failure(create_fake_successor(step + " refuse"), "it refused: injected refusal");

@@ -192,10 +192,11 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   const WireSummary among_old_nodes = summarize_wire_records(records);
   EXPECT_GT(among_old_nodes.inode_release_count, 0);
   EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol12));
-  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2, 3, 4}));
+  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2, 3, 4, 5, 6}));
   EXPECT_THAT(among_old_nodes.lock_types_with_values,
               UnorderedElementsAre(static_cast<uint8_t>(LockType::kBucket),
-                                   static_cast<uint8_t>(LockType::kInode)));
+                                   static_cast<uint8_t>(LockType::kInode),
+                                   static_cast<uint8_t>(LockType::kDirectoryTimes)));
   EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1, 2));
 
   // The same observation reveals the new version once it is allowed.

@@ -66,7 +66,7 @@ class ReleasedVolumeTest : public ClusterFixture {
     EXPECT_EQ(read_file(get_path(0, "last")), "only in the log");
   }
 
-  void check_release(const std::string& version, const std::string& protocol_version = "1.1") {
+  void check_release(const std::string& version) {
     ASSERT_TRUE(start_cluster(1, "--size 64M"));
     stop_and_check_cluster();
     remove_all(get_directory() / "image");
@@ -74,20 +74,21 @@ class ReleasedVolumeTest : public ClusterFixture {
     ASSERT_TRUE(start_cluster(1, ""));
     EXPECT_THAT(read_file(get_directory() / "logs/node-0.log"),
                 testing::ContainsRegex("replayed the log of slot [0-9]+: [1-9]"));
-    EXPECT_EQ(get_status(0).at("protocol_version"), protocol_version);
+    EXPECT_EQ(get_status(0).at("protocol_version"), "1.2");
     check_content();
     write_file(get_path(0, "new"), generate_data(1, kMiB));
     remove_all(get_path(0, "shots"));
   }
 };
 
-// The volumes before 1.1.0 are at protocol 1.0, from which the mount migrates them.
+// The volumes before 1.2.0 are at a retired protocol, from which the mount migrates them.
 TEST_F(ReleasedVolumeTest, OpensRelease010) { check_release("0.1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease100) { check_release("1.0.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease101) { check_release("1.0.1"); }
 TEST_F(ReleasedVolumeTest, OpensRelease110) { check_release("1.1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease111) { check_release("1.1.1"); }
-TEST_F(ReleasedVolumeTest, OpensRelease120) { check_release("1.2.0", "1.2"); }
+TEST_F(ReleasedVolumeTest, OpensRelease120) { check_release("1.2.0"); }
+TEST_F(ReleasedVolumeTest, OpensRelease121) { check_release("1.2.1"); }
 
 // Run it once per release, with the path of the binary in ROLLFS_RELEASE_EXECUTABLE.
 TEST_F(ReleasedVolumeTest, DISABLED_WritesTheVolumeOfARelease) {

@@ -70,7 +70,7 @@ TEST_F(UpgradeCommandTest, RejectsInvalidTargets) {
 }
 
 TEST_F(UpgradeCommandTest, RollsBackAndFinalizesAroundANodeWithMaxProtocol) {
-  ASSERT_TRUE(start_cluster(2));
+  ASSERT_TRUE(start_cluster(2, "--size 64G --format 1"));
   write_file(get_path(1, "file"), "1.3");
   ASSERT_TRUE(apply_node_action(1, "stop"));
   EXPECT_TRUE(has_failed_with(run_cluster_command("node", "1 start -o max_protocol=1.2"),

@@ -18,7 +18,7 @@ class FakeSuccessor {
 
   Result<> run() {
     TRY(inject_fault("hello"));
-    TRY(send_hello(kBaseHandoverFormat));
+    TRY(send_hello(kHandoverFormats.back()));
     TRY(receive_content(channel_, HandoverMessageType::kMountDescription, kTimeout));
     TRY(receive_content(channel_, HandoverMessageType::kNodeDescription, kTimeout));
     TRY(inject_fault("preflight"));
