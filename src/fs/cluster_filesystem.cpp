@@ -280,6 +280,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return open_files_.get_uses().check_use(id, use);
   }
 
+  // During the conversion, a member can still write without raising the version.
+  Task<Result<std::optional<uint32_t>>> read_data_version(InodeId id) override {
+    if (!volume_.has_format_2() || volume_.superblock.is_converting) {
+      co_return std::nullopt;
+    }
+    if (has_unwritten_data(id)) {
+      CO_TRY(co_await synchronize(id));
+    }
+    co_return CO_TRY(co_await inodes_.read_fields(id)).data_version;
+  }
+
   Task<Result<ContentVersion>> read_content_version(InodeId id) override {
     if (has_unwritten_data(id)) {
       CO_TRY(co_await synchronize(id));
@@ -430,8 +441,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return shared_memory_.recover_shared_memory(id, directory, name);
   }
 
-  Task<Result<>> record_data_loss(InodeId id, Timestamp loss_time) override {
-    return losses_.record_data_loss(id, loss_time);
+  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag) override {
+    return files_.record_write_intent(id, mount_tag);
+  }
+
+  Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag) override {
+    return losses_.withdraw_write_intent(id, mount_tag);
+  }
+
+  Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time) override {
+    return losses_.record_data_loss(id, failure_time);
   }
 
   Task<Result<>> acknowledge_data_loss(InodeId id) override {

@@ -301,6 +301,10 @@ class Filesystem {
   // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
   // caller counts its use in KernelCache::get_open_counts() before it suspends.
   virtual Task<Result<>> check_use(InodeId /*id*/, ExclusiveUse /*use*/) { co_return {}; }
+  // Yields a number that each change of the data raises, or nothing before disk format 2.
+  virtual Task<Result<std::optional<uint32_t>>> read_data_version(InodeId /*id*/) {
+    co_return std::nullopt;
+  }
   virtual Task<Result<ContentVersion>> read_content_version(InodeId /*id*/) {
     co_return ContentVersion();
   }
@@ -399,10 +403,22 @@ class Filesystem {
                                                std::string_view /*name*/) {
     co_return {};
   }
-  // Makes rename() and link() of the file fail with EIO on every node, unless it was changed after
-  // `loss_time`. That lasts until it is truncated to size 0, the loss is acknowledged, or
-  // synchronize() has failed too on a node where they have. These three need no reference.
-  virtual Task<Result<>> record_data_loss(InodeId /*id*/, Timestamp /*loss_time*/) { co_return {}; }
+  // Commits in a pinned file that the mount `mount_tag` may have uncommitted data of it, until
+  // unpin_file(). If the node fails meanwhile, that counts as record_data_loss(). Needs format 2.
+  virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
+    co_return {};
+  }
+  // The mount has lost no data in that failure. This and the next three need no reference.
+  virtual Task<Result<>> withdraw_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
+    co_return {};
+  }
+  // Makes rename() and link() of the file fail with EIO on every node. That lasts until it is
+  // truncated to size 0, the loss is acknowledged, or synchronize() has failed too on a node where
+  // they have. With the `failure_time` of an earlier incarnation, a file rewritten since is exempt.
+  virtual Task<Result<>> record_data_loss(InodeId /*id*/,
+                                          std::optional<Timestamp> /*failure_time*/) {
+    co_return {};
+  }
   virtual Task<Result<>> acknowledge_data_loss(InodeId /*id*/) { co_return {}; }
   virtual Task<Result<LostFileState>> inspect_lost_file(InodeId /*id*/) {
     co_return LostFileState::kIncomplete;

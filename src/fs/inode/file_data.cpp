@@ -73,6 +73,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
   if (const std::shared_ptr<Inode> inode = inodes_.find(name.number)) {
     predictor_.handle_downconversion(*inode, target_mode);
     CO_TRY(co_await write_back(*inode));
+    CO_TRY(co_await clear_write_intent(inode));
     inode->serialize_if_dirty();
     inode->was_written_under_grant = false;
     if (target_mode == LockMode::kNull) {
@@ -412,6 +413,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
 void FileData::record_write(Inode& inode, uint64_t end_offset, const WriteOptions& options) {
   InodeFields& fields = inode.modify_fields();
   fields.size = std::max(fields.size, end_offset);
+  inode.raise_data_version();
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   if (options.clears_privileges) {
     clear_privileges_after_write(fields, options.caller);
@@ -527,9 +529,11 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   }
 
   InodeFields& fields = inode.modify_fields();
-  fields.size = size;
-  if (size == 0 && fields.data_loss != DataLoss::kNone) {
-    fields.data_loss = DataLoss::kTruncated;
+  if (std::exchange(fields.size, size) != size) {
+    inode.raise_data_version();
+  }
+  if (size == 0 && (fields.data_loss != DataLoss::kNone || inode.has_abandoned_write_intent())) {
+    inode.set_data_loss(DataLoss::kTruncated);
   }
   discard_cached_data(inode, to_block_count(size));
   if (has_blocks_past_end && fields.block_count > 0) {

@@ -57,6 +57,7 @@ class FileData : private LockHooks {
   Task<Result<>> pin_file(InodeId id);
   Task<Result<>> pin_size(InodeId id);
   void unpin_file(InodeId id);
+  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag);
   [[nodiscard]] bool is_pinned(InodeId id) const { return pins_.contains(id); }
   Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
@@ -162,6 +163,8 @@ class FileData : private LockHooks {
   // file_pins.cpp
   // Returns InodeFields::owners as of the store of `header` at offset 0, if that affects them.
   Task<Result<std::optional<SharedMemoryOwners>>> find_mutex_owners(Inode& inode, ByteSpan header);
+  // Unless the file is pinned. The next commit includes the change.
+  Task<Result<>> clear_write_intent(const std::shared_ptr<Inode>& inode);
 
   // file_ranges.cpp
   Task<Result<>> preallocate(Inode& inode, const RangeChange& change);

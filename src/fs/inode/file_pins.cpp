@@ -1,7 +1,9 @@
 // The part of FileData that keeps a file on this node while its kernel has writable pages.
+#include "base/probe.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
 #include "fs/shared_memory/shared_memory_formats.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -26,8 +28,50 @@ Task<Result<>> FileData::pin_size(InodeId id) {
 
 void FileData::unpin_file(InodeId id) {
   release_range(id, 0, kMaxFileSize);
-  pins_.erase(id);
+  const auto pin = pins_.extract(id);
   shared_pins_.erase(id);
+  if (const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+      inode && inode->own_write_intent) {
+    tasks_.spawn_inline(then(clear_write_intent(inode), [](const Result<>&) { return Task<>(); }));
+  }
+}
+
+Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
+  const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+  // SharedMemoryRecovery handles the failure of an owner.
+  if (!inode || !volume_.has_format_2() || inode->get_fields().owners != SharedMemoryOwners{}) {
+    co_return {};
+  }
+  if (!inode->own_write_intent) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    if (!pins_.contains(id) || shared_pins_.contains(id) || inodes_.find(id.number) != inode) {
+      co_return {};
+    }
+    if (inode->has_abandoned_write_intent()) {
+      inode->set_data_loss(DataLoss::kUnreported);
+    }
+    inode->modify_fields().write_intent = mount_tag;
+    inode->own_write_intent = volume_.log.get_commit_mark();
+  }
+  // Only a link can publish an orphan, and its commit includes the intent.
+  if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(*inode->own_write_intent)) {
+    count_probe("fs.write_intent_committed");
+    CO_TRY(co_await volume_.log.commit());
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::clear_write_intent(const std::shared_ptr<Inode>& inode) {
+  if (!inode->own_write_intent) {
+    return Result<>();
+  }
+  return and_then(volume_.log.wait_for_capacity(), [this, inode] {
+    if (!pins_.contains(inode->get_id()) && std::exchange(inode->own_write_intent, {}) &&
+        inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
+      inode->modify_fields().write_intent = 0;
+    }
+    return Result<>();
+  });
 }
 
 void FileData::handle_conflict(LockName name, LockMode /*requested_mode*/) {

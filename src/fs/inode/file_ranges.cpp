@@ -118,6 +118,9 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   fields.size = change.extends_file ? std::max(old_size, end) : old_size;
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   clear_privileges_after_write(fields, change.caller);
+  if (change.zeroes_data || fields.size != old_size) {
+    inode->raise_data_version();
+  }
 
   co_await try_finish_truncation(*inode);
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);

@@ -41,7 +41,21 @@ InodeFields& Inode::modify_fields() {
   return fields_;
 }
 
+void Inode::set_data_loss(DataLoss state) {
+  modify_fields().data_loss = state;
+  if (has_abandoned_write_intent()) {
+    fields_.write_intent = 0;
+  }
+}
+
+void Inode::raise_data_version() {
+  if (volume_.has_format_2() || fields_.has_format_2) {
+    ++modify_fields().data_version;
+  }
+}
+
 void Inode::serialize() {
+  fields_.has_format_2 |= volume_.has_format_2();
   has_durable_link = has_durable_link || fields_.link_count > 0;
   fields_.xattr_block = xattrs.serialize();
   volume_.log.update_sector(sector_, MetadataType::kInode,
@@ -110,7 +124,7 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const 
   std::shared_ptr<Inode> inode = find(id.number);
   if (!inode) {
     Result<std::shared_ptr<Inode>> loaded =
-        co_await load(id.number, decode_inode_value(guard.get_value()));
+        co_await load(id.number, decode_inode_value(guard.get_value(), volume_.superblock));
     if (!loaded) {
       co_return add_context(loaded.error(), fmt::format("inode {}", id.number));
     }
@@ -127,9 +141,7 @@ LockValue InodeCache::make_lock_value(RecordNumber number) const {
   if (!inode || !inode->is_committed()) {
     return {};
   }
-  const Metadata& content = inode->sector_->get_content();
-  const Result<InodeRecord> record = decode_inode(content, volume_.superblock);
-  return record ? encode_inode_value(*record, content.version) : LockValue{};
+  return encode_inode_value(inode->sector_->get_content(), volume_.superblock);
 }
 
 // Returns null if the record is not an inode. It is then under another lock, and is not cached.
@@ -176,7 +188,8 @@ Task<Result<InodeId>> InodeCache::identify_inode(RecordNumber number) {
       CO_TRY(co_await volume_.lock(LockType::kInode, number, LockMode::kProtectedRead));
   std::shared_ptr<Inode> inode = find(number);
   if (!inode) {
-    inode = CO_TRY(co_await load(number, decode_inode_value(guard.get_value())));
+    inode =
+        CO_TRY(co_await load(number, decode_inode_value(guard.get_value(), volume_.superblock)));
   }
   if (!inode) {
     co_return make_error(ESTALE);
@@ -205,7 +218,8 @@ std::optional<InodeFields> InodeCache::find_stat_fields(InodeId id, const LockGu
     return inode->get_fields();
   }
   if (!contains(id.number)) {
-    const std::optional<InodeValue> value = decode_inode_value(guard.get_value());
+    const std::optional<InodeValue> value =
+        decode_inode_value(guard.get_value(), volume_.superblock);
     if (value && !value->is_complete && value->record.fields.generation == id.generation) {
       return value->record.fields;
     }

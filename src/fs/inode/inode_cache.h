@@ -70,6 +70,17 @@ class Inode : public Serializable {
   // then a crash can undo it, so no call may report it.
   void record_pending_commit() { pending_commit_ = volume_.log.get_commit_mark(); }
   [[nodiscard]] bool has_pending_commit() const { return !volume_.log.is_durable(pending_commit_); }
+  // True if a node has failed while it may have had uncommitted data of the file.
+  [[nodiscard]] bool has_abandoned_write_intent() const {
+    return fields_.write_intent != 0 && !own_write_intent;
+  }
+  [[nodiscard]] bool has_unreported_loss() const {
+    return fields_.data_loss == DataLoss::kUnreported || has_abandoned_write_intent();
+  }
+  // Also replaces an abandoned write intent.
+  void set_data_loss(DataLoss state);
+  // Call it with each change of the data or the size.
+  void raise_data_version();
 
   ExtentTree extents;
   XattrStore xattrs;
@@ -79,6 +90,8 @@ class Inode : public Serializable {
   SequentialRead sequential_read;
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
+  // The transaction in which this node has set InodeFields::write_intent, until it clears that.
+  std::optional<WriteAheadLog::CommitMark> own_write_intent;
   // The last transaction that made written blocks unwritten. Until it has settled, a replay can
   // need their content.
   uint64_t zeroing_sequence = 0;

@@ -4,11 +4,31 @@
 
 namespace rollfs {
 
-Task<Result<>> DataLossOperations::record_data_loss(InodeId id, Timestamp loss_time) {
+Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mount_tag) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  if (inode->has_abandoned_write_intent() && inode->get_fields().write_intent == mount_tag) {
+    inode->modify_fields().write_intent = 0;
+    CO_TRY(co_await volume_.log.commit());
+  }
+  co_return {};
+}
+
+Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
+                                                    std::optional<Timestamp> failure_time) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
+  if (!failure_time || volume_.has_format_2()) {
+    // In the other cases, a truncation or an fsync has replaced the write intent.
+    if (!failure_time || inode->has_abandoned_write_intent() ||
+        fields.data_loss == DataLoss::kNone) {
+      CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
+    }
+    co_return {};
+  }
+  // Format 1 has no write intent, so only the times show a rewrite.
   if (fields.link_count > 0 &&
-      std::min(fields.modification_time, fields.change_time) <= loss_time) {
+      std::min(fields.modification_time, fields.change_time) <= *failure_time) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
   } else if (fields.data_loss == DataLoss::kTruncated) {  // That refers to an earlier loss.
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
@@ -22,23 +42,26 @@ Task<Result<>> DataLossOperations::acknowledge_data_loss(InodeId id) {
 }
 
 Task<Result<LostFileState>> DataLossOperations::inspect_lost_file(InodeId id) {
-  const Result<InodeFields> fields = co_await inodes_.read_fields(id);
-  if (!fields && fields.error().code != ESTALE) {
-    co_return Failure(fields.error());
+  const Result<LockedInode> inode = co_await inodes_.lock(id, LockMode::kProtectedRead);
+  if (!inode && inode.error().code != ESTALE) {
+    co_return Failure(inode.error());
   }
-  if (!fields || fields->link_count == 0) {
+  if (!inode || (*inode)->get_fields().link_count == 0) {
     co_return LostFileState::kRemoved;
   }
-  co_return fields->data_loss == DataLoss::kTruncated ? LostFileState::kTruncated
-                                                      : LostFileState::kIncomplete;
+  co_return (*inode)->get_fields().data_loss == DataLoss::kTruncated &&
+          !(*inode)->has_abandoned_write_intent()
+      ? LostFileState::kTruncated
+      : LostFileState::kIncomplete;
 }
 
 Result<> DataLossOperations::check_publication(const Inode& inode) {
-  if (inode.get_fields().data_loss != DataLoss::kUnreported) {
+  if (!inode.has_unreported_loss()) {
     return {};
   }
   refused_files_.insert(inode.get_id());
-  return make_error(EIO, "inode {} has lost data in the failure of a node", inode.get_id().number);
+  return make_error(EIO, "inode {} may have lost data in the failure of a node",
+                    inode.get_id().number);
 }
 
 Task<Result<>> DataLossOperations::report_data_loss(InodeId id) {
@@ -52,7 +75,7 @@ Task<Result<>> DataLossOperations::report_data_loss(InodeId id) {
 Task<Result<bool>> DataLossOperations::clear_data_loss(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   refused_files_.erase(id);
-  if (inode->get_fields().data_loss != DataLoss::kUnreported) {
+  if (!inode->has_unreported_loss()) {
     co_return false;
   }
   CO_TRY(co_await commit_state(*inode, DataLoss::kReported));
@@ -61,7 +84,7 @@ Task<Result<bool>> DataLossOperations::clear_data_loss(InodeId id) {
 
 Task<Result<>> DataLossOperations::commit_state(Inode& inode, DataLoss state) {
   CO_TRY(co_await volume_.log.wait_for_capacity());
-  inode.modify_fields().data_loss = state;
+  inode.set_data_loss(state);
   co_return co_await volume_.log.commit();
 }
 

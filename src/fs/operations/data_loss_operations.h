@@ -10,7 +10,8 @@ class DataLossOperations {
   DataLossOperations(Volume& volume, InodeCache& inodes) : volume_(volume), inodes_(inodes) {}
 
   // See Filesystem.
-  Task<Result<>> record_data_loss(InodeId id, Timestamp loss_time);
+  Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag);
+  Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time);
   Task<Result<>> acknowledge_data_loss(InodeId id);
   Task<Result<LostFileState>> inspect_lost_file(InodeId id);
 
