@@ -120,7 +120,8 @@ Task<Result<LockValue>> FileData::pass_record(RecordNumber number, LockMode targ
   const LockValue value = inodes_.make_lock_value(number);
   if (target_mode == LockMode::kProtectedRead && !volume_.is_record_checkpointed(number) &&
       volume_.can_retain_ownership() &&
-      decode_inode_value(value).value_or(InodeValue{}).is_complete && apply_hint(volume_, true)) {
+      decode_inode_value(value, volume_.superblock).value_or(InodeValue{}).is_complete &&
+      apply_hint(volume_, true)) {
     count_probe("fs.inode_ownership_retained");
     volume_.locks.retain_ownership(make_lock_name(LockType::kInode, number));
   } else {
