@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "daemon/daemon.h"
+#include "daemon/mount_reuse.h"
+#include "daemon/platform_check.h"
 #include "daemon/supervisor/background_process.h"
 #include "disk/open_device.h"
 
@@ -40,6 +42,18 @@ Result<> run_mount(const MountArguments& arguments) {
                                           .mount_flags = options.mount_flags,
                                           .allows_other_users = options.allows_other_users,
                                           .is_exported = options.is_exported};
+  if (const std::optional<std::string> warning = describe_unsupported_platform()) {
+    fmt::print(stderr, "warning: {}\n", *warning);
+  }
+  const std::optional<FileDescriptor> supervisor =
+      TRY(reuse_running_mount(kernel_options, option_list));
+  if (supervisor) {
+    if (arguments.is_foreground) {
+      print_mounted();
+      follow_supervisor(*supervisor);
+    }
+    return {};
+  }
   if (options.name.empty()) {
     options.name = make_default_node_name(mountpoint);
   }
@@ -68,7 +82,7 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
                    "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, snapshot, "
                    "max_protocol=MAJOR.MINOR, master=prefer|never, "
                    "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
-                   "noexec, sync")
+                   "noexec, sync, relatime")
       ->allow_extra_args(false);
   CLI::Option* foreground = command->add_flag(
       "--foreground", arguments->is_foreground,

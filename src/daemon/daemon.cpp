@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "daemon/platform_check.h"
 #include "daemon/upgrade/predecessor.h"
 #include "node/control/control_protocol.h"
 #include "node/control/control_socket.h"
@@ -100,6 +101,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   }
   SessionOptions session_options{.device_number = daemon->device_number_,
                                  .mountpoint = context.mountpoint};
+  session_options.mount_flags = options.mount_flags;
   session_options.request_timeout = get_request_timeout(options);
   session_options.isolates_workers = true;
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
@@ -280,6 +282,15 @@ Task<Result<nlohmann::json>> Daemon::report_status(ControlHandler handle_node_st
   nlohmann::json status = CO_TRY(co_await handle_node_status(std::move(request)));
   const MountOptions options = CO_TRY(parse_mount_options(configuration_.mount_options));
   status["cache_size"] = options.filesystem.cache_size;
+  if (const std::optional<std::string> warning = describe_unsupported_platform()) {
+    status["warning"] = *warning;
+  }
+  if (context_.channel.is_connected()) {
+    status["connection"] = {{"disk", configuration_.disk_location},
+                            {"options", configuration_.mount_options},
+                            {"descriptor", context_.channel.get_descriptor()},
+                            {"supervisor_pid", context_.supervisor_id}};
+  }
   status["is_hard"] = options.is_hard;
   status["is_writeback"] = options.filesystem.is_writeback;
   status["is_snapshot"] = options.is_snapshot;

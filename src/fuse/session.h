@@ -1,6 +1,8 @@
 // One FUSE connection, served from the successive filesystems of a node.
 #pragma once
 
+#include <sys/mount.h>
+
 #include <filesystem>
 #include <memory>
 
@@ -32,6 +34,7 @@ struct SessionOptions {
   bool isolates_workers = false;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.
   dev_t device_number = 0;
+  uint64_t mount_flags = MS_NOATIME;
   // Through which the session looks up the directories that other nodes rename.
   std::filesystem::path mountpoint;
   // Runs the worker process, unless `device_number` is 0.

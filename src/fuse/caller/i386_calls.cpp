@@ -6,15 +6,15 @@
 
 namespace rollfs {
 
-#ifdef __x86_64__
-namespace {
-
-constexpr int64_t kFirstCommonNumber = 424;  // From here on, all architectures agree.
-
 // The first entry of the auxiliary vector has a small type, and a value other than 0.
 bool has_32_bit_words(uint32_t thread_id) {
   return read_thread_file(thread_id, "auxv").find_first_not_of('\0', 4) < 8;
 }
+
+#ifdef __x86_64__
+namespace {
+
+constexpr int64_t kFirstCommonNumber = 424;  // From here on, all architectures agree.
 
 int64_t translate_number(int64_t number) {
   // From <asm/unistd_32.h>, whose macros conflict with the native ones.

@@ -1,10 +1,11 @@
-#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdio>
 
+#include "fuse/caller/i386_calls.h"
 #include "fuse/caller/request_caller.h"
+#include "fuse/operations/directory_listing.h"
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
 
@@ -35,27 +36,6 @@ Result<RenameMode> decode_rename_flags(uint32_t flags) {
     default:
       return make_error(EINVAL);
   }
-}
-
-// Encodes the longest prefix of `entries` that fits in `max_size` bytes.
-Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size) {
-  Buffer buffer = Buffer::copy_from({}, max_size);
-  size_t size = 0;
-  for (const DirectoryEntry& entry : entries) {
-    const size_t entry_size = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
-    if (entry_size > max_size - size) {
-      break;
-    }
-    const fuse_dirent header{.ino = entry.inode_number,
-                             .off = entry.next_cookie,
-                             .namelen = static_cast<uint32_t>(entry.name.size()),
-                             .type = IFTODT(entry.file_type)};
-    const MutableByteSpan output = buffer.get_mutable_span().subspan(size, entry_size);
-    std::memcpy(output.data(), &header, FUSE_NAME_OFFSET);
-    std::ranges::copy(as_bytes(entry.name), output.subspan(FUSE_NAME_OFFSET).begin());
-    size += entry_size;
-  }
-  return buffer.slice(0, size);
 }
 
 }  // namespace
@@ -241,11 +221,15 @@ Task<Result<Reply>> Operations::rename(Request& request) {
 }
 
 Task<Result<Reply>> Operations::read_directory(Request& request) {
-  constexpr size_t kMinEntrySize = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1);
   const auto input = request.get_argument<fuse_read_in>();
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  const std::vector<DirectoryEntry> entries =
-      CO_TRY(co_await filesystem_.read_directory(id, input.offset, input.size / kMinEntrySize));
+  const bool is_narrow = input.offset <= kMaxNarrowCookie && has_32_bit_words(request.header.pid);
+  std::vector<DirectoryEntry> entries = CO_TRY(
+      co_await filesystem_.read_directory(id, is_narrow ? widen_cookie(input.offset) : input.offset,
+                                          get_excess_entry_count(input.size)));
+  if (is_narrow) {
+    narrow_cookies(entries, input.offset);
+  }
   metadata_cache_.record_listing(request.header.nodeid);
   co_return Reply{.data = {encode_directory_entries(entries, input.size)}};
 }

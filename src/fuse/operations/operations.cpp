@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fuse/protocol/file_handle.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -12,6 +13,16 @@ constexpr uint32_t kPreferredTransferSize = 64 * kKiB;
 constexpr uint64_t kStatBlockSize = 512;
 
 }  // namespace
+
+template <auto Execute>
+Task<Result<Reply>> Operations::access_file(Request& request) {
+  if (!access_times_.is_access(request) || is_frozen_()) {
+    return (this->*Execute)(request);
+  }
+  const InodeId id = TRY(resolve_inode(request.header.nodeid));
+  return and_then(access_times_.record_access(request, id),
+                  [this, &request] { return (this->*Execute)(request); });
+}
 
 Operations::Handler Operations::find_handler(uint32_t opcode) {
   switch (opcode) {
@@ -24,16 +35,18 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
     case FUSE_LISTXATTR:
       return {.execute = &Operations::list_xattrs, .is_repeatable = true};
     case FUSE_READLINK:
-      return {.execute = &Operations::read_symlink, .is_repeatable = true};
+      return {.execute = &Operations::access_file<&Operations::read_symlink>,
+              .is_repeatable = true};
     case FUSE_OPEN:
     case FUSE_OPENDIR:
       return {.execute = &Operations::open, .is_repeatable = true};
     case FUSE_READ:
-      return {.execute = &Operations::read, .is_repeatable = true};
+      return {.execute = &Operations::access_file<&Operations::read>, .is_repeatable = true};
     case FUSE_LSEEK:
       return {.execute = &Operations::seek, .is_repeatable = true};
     case FUSE_READDIR:
-      return {.execute = &Operations::read_directory, .is_repeatable = true};
+      return {.execute = &Operations::access_file<&Operations::read_directory>,
+              .is_repeatable = true};
     case FUSE_STATFS:
       return {.execute = &Operations::get_space_usage, .is_repeatable = true};
     case FUSE_FLUSH:
@@ -67,7 +80,7 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
     case FUSE_FALLOCATE:
       return {&Operations::change_range};
     case FUSE_COPY_FILE_RANGE:
-      return {&Operations::copy_range};
+      return {&Operations::access_file<&Operations::copy_range>};
     // Not repeatable: the next incarnation cannot make the changes of this one durable.
     case FUSE_FSYNC:
     case FUSE_FSYNCDIR:

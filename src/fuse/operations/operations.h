@@ -7,6 +7,7 @@
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/metadata_cache.h"
 #include "fuse/names/name_invalidator.h"
+#include "fuse/operations/access_time_updater.h"
 #include "fuse/operations/kernel_retries.h"
 #include "fuse/operations/link_retries.h"
 #include "fuse/operations/parent_lock_probe.h"
@@ -27,7 +28,7 @@ class Operations {
   Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls,
-             std::function<bool()> is_frozen)
+             std::function<bool()> is_frozen, uint64_t mount_flags)
       : loop_(loop),
         workers_(workers),
         worker_(worker),
@@ -37,6 +38,7 @@ class Operations {
         directory_mover_(directory_mover),
         pages_(pages),
         metadata_cache_(metadata_cache),
+        access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
         has_acls_(has_acls) {}
 
@@ -163,6 +165,9 @@ class Operations {
   Task<Result<Reply>> change_xattr(const Request& request, XattrChange change);
 
   // operations.cpp
+  // Executes the operation `Execute` after any update of the access time.
+  template <auto Execute>
+  Task<Result<Reply>> access_file(Request& request);
   // Fails with ESTALE if the file did not survive a rejoin.
   Result<InodeId> resolve_inode(KernelInodeId inode);
   // Also fails with EIO if writes were lost since `file_handle` was opened.
@@ -186,6 +191,7 @@ class Operations {
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};
+  AccessTimeUpdater access_times_;
   uint32_t substitute_count_ = 0;
   std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.

@@ -26,17 +26,6 @@ constexpr uint64_t kFailedRequestIdRange = kRequestIdStep * 65536;
 
 bool is_root() { return ::geteuid() == 0; }
 
-Result<> check_not_mounted(const std::filesystem::path& mountpoint) {
-  const std::vector<MountEntry> mounts = TRY(list_rollfs_mounts());
-  for (const MountEntry& mount : mounts) {
-    if (mount.mountpoint == mountpoint) {
-      return make_error(EBUSY, "rollfs is already mounted at {}; unmount it first",
-                        mountpoint.string());
-    }
-  }
-  return {};
-}
-
 FileDescriptor open_abort_file(dev_t device_number) {
   // A private instance of fusectl, because containers rarely have it mounted. glibc 2.34 has no
   // functions for these calls.
@@ -55,14 +44,7 @@ Result<FileDescriptor> mount_as_root(const KernelMountOptions& options) {
     return make_system_error(
         "cannot open /dev/fuse (load the fuse module, or give the container --device /dev/fuse)");
   }
-  const std::string data =
-      fmt::format("fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
-                  device.get(), S_IFDIR, ::geteuid(), ::getegid());
-  if (::mount(options.source.c_str(), options.mountpoint.c_str(), kFilesystemType,
-              options.mount_flags, data.c_str()) != 0) {
-    return make_system_error("cannot mount at {}{}", options.mountpoint.native(),
-                             errno == EPERM ? " (the process needs CAP_SYS_ADMIN)" : "");
-  }
+  TRY(mount_connection(device.get(), options));
   return device;
 }
 
@@ -135,6 +117,29 @@ Result<FileDescriptor> mount_with_fusermount(const KernelMountOptions& options) 
 }
 
 }  // namespace
+
+Result<> mount_connection(int device, const KernelMountOptions& options) {
+  const std::string data =
+      fmt::format("fd={},rootmode={:o},user_id={},group_id={},default_permissions,allow_other",
+                  device, S_IFDIR, ::geteuid(), ::getegid());
+  if (::mount(options.source.c_str(), options.mountpoint.c_str(), kFilesystemType,
+              options.mount_flags, data.c_str()) != 0) {
+    return make_system_error("cannot mount at {}{}", options.mountpoint.native(),
+                             errno == EPERM ? " (the process needs CAP_SYS_ADMIN)" : "");
+  }
+  return {};
+}
+
+Result<> check_not_mounted(const std::filesystem::path& mountpoint) {
+  const std::vector<MountEntry> mounts = TRY(list_rollfs_mounts());
+  for (const MountEntry& mount : mounts) {
+    if (mount.mountpoint == mountpoint) {
+      return make_error(EBUSY, "rollfs is already mounted at {}; unmount it first",
+                        mountpoint.string());
+    }
+  }
+  return {};
+}
 
 Result<KernelMount> KernelMount::create(KernelMountOptions options) {
   std::filesystem::path mountpoint = TRY(resolve_mountpoint(options.mountpoint));

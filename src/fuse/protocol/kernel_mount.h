@@ -18,6 +18,11 @@ struct KernelMountOptions {
   bool is_exported = false;         // Its file handles are persistent.
 };
 
+// Fails with EBUSY if rollfs is mounted at the resolved `mountpoint`.
+Result<> check_not_mounted(const std::filesystem::path& mountpoint);
+// Mounts the filesystem of the open /dev/fuse `device`, which may have one already. Requires root.
+Result<> mount_connection(int device, const KernelMountOptions& options);
+
 // A mount of type fuse.rollfs. Destruction only closes this process's descriptors.
 class KernelMount {
  public:

@@ -1,0 +1,52 @@
+#include "daemon/mount_reuse.h"
+
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+
+#include "daemon/supervisor/supervisor.h"
+#include "fuse/caller/process_watcher.h"
+#include "node/control/control_client.h"
+
+namespace rollfs {
+
+Result<std::optional<FileDescriptor>> reuse_running_mount(const KernelMountOptions& options,
+                                                          const std::string& option_list) {
+  TRY(check_not_mounted(options.mountpoint));
+  const Result<nlohmann::json> status = request_status_without_view(options.mountpoint);
+  if (!status || !status->contains("connection")) {
+    return std::nullopt;
+  }
+  const nlohmann::json& connection = status->at("connection");
+  if (connection.at("disk") != options.source || connection.at("options") != option_list) {
+    return make_error(
+        EBUSY,
+        "the previous mount at {} is still in use, as by a container, and has disk {} "
+        "and options {}; pass the same ones, or end its users first",
+        options.mountpoint.string(), connection.at("disk").dump(), connection.at("options").dump());
+  }
+  const FileDescriptor daemon = open_process(status->at("pid"));
+  const FileDescriptor device(static_cast<int>(
+      ::syscall(SYS_pidfd_getfd, daemon.get(), connection.at("descriptor").get<int>(), 0)));
+  if (!device.is_valid()) {
+    return make_system_error("cannot reuse the previous mount at {}, which is still in use",
+                             options.mountpoint.string());
+  }
+  TRY(mount_connection(device.get(), options));
+  return open_process(connection.at("supervisor_pid"));
+}
+
+void follow_supervisor(const FileDescriptor& supervisor) {
+  block_process_signals();
+  const sigset_t signals = get_termination_signals();
+  const FileDescriptor signal_queue(::signalfd(-1, &signals, SFD_CLOEXEC));
+  std::array events{pollfd{supervisor.get(), POLLIN}, pollfd{signal_queue.get(), POLLIN}};
+  while (events[0].revents == 0) {
+    if (::poll(events.data(), events.size(), -1) > 0 && events[1].revents != 0) {
+      ::syscall(SYS_pidfd_send_signal, supervisor.get(), SIGTERM, nullptr, 0);
+      events[1].fd = -1;
+    }
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,52 @@
+#include "fuse/operations/access_time_updater.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kMaxAccessTimeAge = 24h;
+
+bool is_access_time_outdated(const Attributes& file, WallTime now) {
+  return file.access_time <= std::max(file.modification_time, file.change_time) ||
+         file.access_time.seconds <= (now - kMaxAccessTimeAge).time_since_epoch() / 1s;
+}
+
+}  // namespace
+
+bool AccessTimeUpdater::is_access(const Request& request) const {
+  if ((mount_flags_ & (MS_NOATIME | MS_RDONLY)) != 0) {
+    return false;
+  }
+  const uint32_t opcode = request.header.opcode;
+  if (opcode == FUSE_READ || (opcode == FUSE_READDIR && (mount_flags_ & MS_NODIRATIME) == 0)) {
+    return (request.get_argument<fuse_read_in>().flags & O_NOATIME) == 0;
+  }
+  return opcode == FUSE_READLINK || opcode == FUSE_COPY_FILE_RANGE;
+}
+
+Task<Result<>> AccessTimeUpdater::record_access(const Request& request, InodeId id) {
+  // The update needs the inode lock in EX, whose conversion can wait for a locked page.
+  if (request.is_page_read()) {
+    background_updates_.spawn(update_if_outdated(id, request.header.nodeid));
+  } else {
+    co_await update_if_outdated(id, request.header.nodeid);
+  }
+  co_return {};
+}
+
+Task<> AccessTimeUpdater::update_if_outdated(InodeId id, KernelInodeId inode) {
+  if (!updating_files_.insert(id).second) {
+    co_return;
+  }
+  if (const Result<Attributes> file = co_await filesystem_.get_attributes(id);
+      file && file->link_count > 0 && is_access_time_outdated(*file, loop_.get_wall_time())) {
+    std::ignore = co_await filesystem_.set_attributes(
+        id, {.access_time = CurrentTime{}, .keeps_change_time = true});
+    metadata_cache_.invalidate_attributes(inode);
+  }
+  updating_files_.erase(id);
+}
+
+}  // namespace rollfs
