@@ -9,6 +9,10 @@ namespace rollfs {
 namespace {
 
 constexpr uint16_t kLeavingFlag = 1;
+// The flags also hold the active version, or 0: its major in bits 4 to 7, its minor in 8 to 15.
+constexpr unsigned kMajorShift = 4;
+constexpr unsigned kMaxMajor = 15;
+constexpr unsigned kMinorShift = 8;
 constexpr Duration kDurationUnit = 100ms;
 
 struct PackedHeartbeat {
@@ -42,6 +46,19 @@ struct PackedSilentMember {
   Le16 duration;
 };
 static_assert(sizeof(PackedSilentMember) == 6);
+
+uint16_t encode_flags(const Heartbeat& heartbeat) {
+  const ProtocolVersion version = heartbeat.active_version.value_or(ProtocolVersion{});
+  const bool fits = version.major <= kMaxMajor && version.minor <= UINT8_MAX;
+  return (heartbeat.is_leaving ? kLeavingFlag : 0) |
+         (fits ? version.major << kMajorShift | version.minor << kMinorShift : 0);
+}
+
+std::optional<ProtocolVersion> decode_active_version(uint16_t flags) {
+  const ProtocolVersion version{static_cast<uint16_t>(flags >> kMajorShift & kMaxMajor),
+                                static_cast<uint16_t>(flags >> kMinorShift)};
+  return version.major == 0 ? std::nullopt : std::optional(version);
+}
 
 uint16_t encode_duration(Duration duration) {
   return std::min<int64_t>(duration / kDurationUnit, UINT16_MAX);
@@ -87,7 +104,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat, const Superblock& superblock)
   append_packed(metadata.payload,
                 PackedHeartbeat{.incarnation = heartbeat.id.incarnation,
                                 .view_epoch = heartbeat.view_epoch,
-                                .flags = heartbeat.is_leaving ? kLeavingFlag : 0,
+                                .flags = encode_flags(heartbeat),
                                 .unreachable_peer_count = heartbeat.unreachable_peers.size()});
   for (const UnreachablePeer& peer : heartbeat.unreachable_peers) {
     append_packed(metadata.payload,
@@ -110,7 +127,8 @@ Result<Heartbeat> decode_heartbeat(ByteSpan sector, const Superblock& superblock
   Heartbeat heartbeat{.id = {slot, packed.incarnation},
                       .sequence = metadata.version,
                       .view_epoch = packed.view_epoch,
-                      .is_leaving = (packed.flags & kLeavingFlag) != 0};
+                      .is_leaving = (packed.flags & kLeavingFlag) != 0,
+                      .active_version = decode_active_version(packed.flags)};
   for (size_t count = packed.unreachable_peer_count; count > 0 && !reader.has_failed(); --count) {
     const auto peer = reader.read<PackedUnreachablePeer>();
     heartbeat.unreachable_peers.push_back({peer.slot, decode_duration(peer.duration)});

@@ -46,6 +46,8 @@ struct Heartbeat {
   // What the writer has observed, for whoever continues its timeouts. Release 1.1.1 ignores both.
   std::optional<OutageReport> outage;
   std::vector<SilentMember> silent_members;
+  // That of view `view_epoch`, if the member has installed it. Releases before 1.3.0 omit it.
+  std::optional<ProtocolVersion> active_version;
 
   bool operator==(const Heartbeat&) const = default;
 };

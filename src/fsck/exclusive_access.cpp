@@ -48,29 +48,30 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
 Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
   const std::vector<ProtocolVersion> versions = get_supported_versions();
   const Result<ViewRecordHeader> header = co_await store_.read_newest_header();
-  if (header && !choose_cold_start_version(header->active_version, versions)) {
+  const std::vector<Heartbeat> heartbeats =
+      CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
+  const ProtocolVersion oldest_version =
+      superblock_.has_format_2 ? kFormat2Feature.first_version : versions.front();
+  const ProtocolVersion version = find_later_version(heartbeats, header ? header->epoch : 0)
+                                      .value_or(header ? header->active_version : oldest_version);
+  if (!choose_cold_start_version(version, versions)) {
     co_return make_error(EPROTONOSUPPORT,
                          "the volume uses protocol version {}; this binary supports {}",
-                         format_version(header->active_version), format_versions(versions));
+                         format_version(version), format_versions(versions));
   }
   const Result<ViewPointer> view = co_await store_.read_newest_view();
   if (view) {
     view_ = **view;
     const bool is_lost =
         !CO_TRY(co_await read_heartbeats_of_lost_view(disk_, superblock_, view_)).empty();
-    if (header && header->epoch > view_.epoch) {
-      view_.active_version = header->active_version;
-    }
+    view_.active_version = version;
     if (is_lost || view_.active_version != (*view)->active_version) {
       report.add_action(
           fmt::format("replaced the damaged record of view {}, with protocol version {}",
                       view_.epoch + 1, format_version(view_.active_version)));
     }
   } else if (view.error().code == kErrorCorrupt) {
-    const ProtocolVersion oldest_version =
-        superblock_.has_format_2 ? kFormat2Feature.first_version : versions.front();
-    view_ = {.epoch = header ? header->epoch : 0,
-             .active_version = header ? header->active_version : oldest_version};
+    view_ = {.epoch = header ? header->epoch : 0, .active_version = version};
     report.add_action(fmt::format("replaced the view record, with protocol version {}: {}",
                                   format_version(view_.active_version), view.error().to_string()));
   } else {

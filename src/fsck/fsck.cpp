@@ -82,6 +82,9 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
   if (!later_heartbeats.empty()) {
     report.add_problem(fmt::format("the record of view {} is damaged", view.epoch + 1));
   }
+  if (const auto damage = CO_TRY(co_await read_intact_superblock(disk)).primary_damage) {
+    report.add_problem("only the backup superblock is intact: " + damage->to_string());
+  }
   report.has_backup_superblock = (co_await read_backup_superblock(disk, superblock)).has_value();
   const View final_view = CO_TRY(co_await read_current_view(disk, superblock));
   if (final_view.epoch != view.epoch) {

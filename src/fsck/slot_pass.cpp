@@ -40,6 +40,9 @@ Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot)
   }
   ReplayPlan plan = CO_TRY(std::move(result));
   context.reader.add_updates(std::move(plan.updates));
+  for (const DiskWrite& sector : plan.rebuilt_sectors) {
+    context.reader.add_rebuilt_sector(sector.offset, sector.data.front());
+  }
   co_return {};
 }
 

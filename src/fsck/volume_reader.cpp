@@ -23,7 +23,14 @@ Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
 }
 
 Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
-  const Buffer buffer = CO_TRY(co_await disk_.read(pointer.block * kBlockSize, kBlockSize));
+  const uint64_t offset = pointer.block * kBlockSize;
+  Buffer buffer = CO_TRY(co_await disk_.read(offset, kBlockSize));
+  if (const auto sector = rebuilt_sectors_.lower_bound(offset);
+      sector != rebuilt_sectors_.end() && sector->first < offset + kBlockSize) {
+    buffer = Buffer::copy_from(buffer.get_span());
+    std::ranges::copy(sector->second.get_span(),
+                      buffer.get_mutable_span().subspan(sector->first - offset).begin());
+  }
   Metadata metadata = CO_TRY(decode(buffer.get_span(), pointer.block * kBlockSize));
   CO_TRY(verify_block(buffer.get_span(), pointer, superblock_));
   co_return metadata;

@@ -19,6 +19,10 @@ class VolumeReader {
 
   // From now on each update replaces its sector, unless that or another one is newer.
   void add_updates(std::vector<SectorUpdate> updates);
+  // From now on `content` replaces the sector at `offset` of a block.
+  void add_rebuilt_sector(uint64_t offset, Buffer content) {
+    rebuilt_sectors_[offset] = std::move(content);
+  }
 
   [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
   [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
@@ -35,7 +39,8 @@ class VolumeReader {
 
   BlockDevice& disk_;
   const Superblock& superblock_;
-  std::map<uint64_t, Metadata> updates_;  // By offset.
+  std::map<uint64_t, Metadata> updates_;        // By offset.
+  std::map<uint64_t, Buffer> rebuilt_sectors_;  // By offset.
 };
 
 }  // namespace rollfs

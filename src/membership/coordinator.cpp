@@ -291,6 +291,9 @@ Task<Result<>> Coordinator::commit_view(View next) {
     co_await member_.flush_heartbeat();  // The successor may be reachable only through the disk.
   }
   member_.install_view(view);
+  if (view->active_version != previous->active_version) {
+    co_await member_.flush_heartbeat();  // It keeps the version if the view records are damaged.
+  }
   co_return {};
 }
 

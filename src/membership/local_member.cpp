@@ -27,6 +27,9 @@ LocalMember::LocalMember(MembershipContext& context, Admission admission)
 Heartbeat LocalMember::describe_member() {
   Heartbeat heartbeat = describe_observations();
   heartbeat.unreachable_peers = probe_links();
+  if (view_ && view_->epoch == committed_epoch_) {
+    heartbeat.active_version = view_->active_version;
+  }
   return heartbeat;
 }
 

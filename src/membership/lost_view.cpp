@@ -35,6 +35,15 @@ Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& d
   co_return heartbeats;
 }
 
+std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& heartbeats,
+                                                  uint64_t known_epoch) {
+  const auto newest = std::ranges::max_element(heartbeats, {}, [](const Heartbeat& heartbeat) {
+    return std::pair(heartbeat.view_epoch, heartbeat.active_version.has_value());
+  });
+  return newest != heartbeats.end() && newest->view_epoch > known_epoch ? newest->active_version
+                                                                        : std::nullopt;
+}
+
 // A node opens its log only after its first heartbeat is durable.
 Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superblock, View view,
                                      ReservationKey own_key) {
@@ -50,6 +59,8 @@ Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superb
   };
   if (header.epoch == lost_epoch) {
     view.active_version = header.active_version;
+  } else if (const auto version = find_later_version(heartbeats, view.epoch)) {
+    view.active_version = *version;
   } else if (std::ranges::none_of(heartbeats, was_admitted)) {  // A version change admits nobody.
     co_return make_error(kErrorCorrupt,
                          "the record of view {} is damaged, and may have changed the protocol "

@@ -12,6 +12,11 @@ Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& d
                                                                   const Superblock& superblock,
                                                                   const View& view);
 
+// Returns the active version of the newest view that `heartbeats` name, if one of them states it
+// and that view is later than `known_epoch`.
+std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& heartbeats,
+                                                  uint64_t known_epoch);
+
 // For an unused volume. If a view after `view` is lost, returns `view` with an unused epoch, the
 // lost one's version and a recovery for each node that it has admitted. `own_key` stands in for
 // their keys. Fails with kErrorCorrupt if the protocol version of the lost view is unknown.

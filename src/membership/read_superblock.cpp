@@ -1,6 +1,42 @@
 #include "membership/read_superblock.h"
 
+#include "format/view_codec.h"
+
 namespace rollfs {
+namespace {
+
+// Whatever has replaced a volume overwrites the start of the disk, but may leave its backup.
+Task<Result<bool>> has_first_view_header(BlockDevice& disk, const Superblock& superblock) {
+  const uint64_t offset = superblock.get_view_offset(0);
+  const Buffer sector = CO_TRY(co_await disk.read(offset, superblock.sector_size));
+  co_return decode_view_record_header(sector.get_span(), superblock, offset).has_value();
+}
+
+// True if the first block has a partition table, a swap header, or data beyond its first sector.
+Task<Result<bool>> has_foreign_data(BlockDevice& disk) {
+  constexpr size_t kBootSectorSize = 512;
+  const Buffer block = CO_TRY(co_await disk.read(0, kSuperblockSize));
+  const std::string_view content = as_text(block.get_span());
+  co_return content.substr(0, kBootSectorSize).ends_with("\x55\xaa") ||
+      content.ends_with("SWAPSPACE2") ||
+      content.find_first_not_of('\0', disk.get_sector_size()) != std::string_view::npos;
+}
+
+Task<Result<Superblock>> find_backup(BlockDevice& disk, Error primary_error) {
+  for (const uint64_t offset : list_backup_offsets(disk.get_sector_size())) {
+    const Result<Superblock> backup = co_await read_superblock_copy(disk, offset);
+    if (backup && backup->get_backup_offset() == offset) {
+      const bool is_current = CO_TRY(co_await has_first_view_header(disk, *backup));
+      if (is_current) {
+        co_return backup;
+      }
+    }
+  }
+  co_return make_error(primary_error.code, "{}, and there is no usable backup superblock",
+                       primary_error.to_string());
+}
+
+}  // namespace
 
 Task<Result<Superblock>> read_superblock_copy(BlockDevice& disk, uint64_t offset) {
   if (disk.get_size() < offset + kSuperblockSize) {
@@ -18,8 +54,30 @@ Task<Result<Superblock>> read_superblock_copy(BlockDevice& disk, uint64_t offset
   co_return superblock;
 }
 
+Task<Result<IntactSuperblock>> read_intact_superblock(BlockDevice& disk) {
+  const Result<Superblock> primary = co_await read_superblock_copy(disk, 0);
+  if (primary) {
+    co_return IntactSuperblock{*primary};
+  }
+  const Error& error = primary.error();
+  if (error.code != kErrorCorrupt && error.code != EMEDIUMTYPE && error.code != kErrorMedium) {
+    co_return Failure(error);
+  }
+  const Superblock backup = CO_TRY(co_await find_backup(disk, error));
+  co_return IntactSuperblock{backup, error};
+}
+
 Task<Result<Superblock>> read_superblock(BlockDevice& disk) {
-  const Superblock superblock = CO_TRY(co_await read_superblock_copy(disk, 0));
+  const auto [superblock, damage] = CO_TRY(co_await read_intact_superblock(disk));
+  if (damage && damage->code == EMEDIUMTYPE) {
+    const bool is_foreign = CO_TRY(co_await has_foreign_data(disk));
+    if (is_foreign) {
+      co_return make_error(EMEDIUMTYPE,
+                           "not a rollfs volume: other data has replaced the superblock of volume "
+                           "{:x}; `rollfs fsck --repair` restores it",
+                           superblock.volume_id);
+    }
+  }
   if (superblock.is_under_repair) {
     co_return make_error(kErrorCorrupt,
                          "the repair of volume {:x} has not finished; wait for it, or run "

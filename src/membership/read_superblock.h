@@ -10,7 +10,15 @@ namespace rollfs {
 // another sector size.
 Task<Result<Superblock>> read_superblock_copy(BlockDevice& disk, uint64_t offset);
 
-// Reads the copy at offset 0. Also fails, with kErrorCorrupt, if the volume is under repair.
+struct IntactSuperblock {
+  Superblock superblock;
+  std::optional<Error> primary_damage;  // Set if `superblock` is the backup.
+};
+
+// Reads the copy at offset 0 or, if that is damaged, the backup.
+Task<Result<IntactSuperblock>> read_intact_superblock(BlockDevice& disk);
+
+// The same, but also fails, with kErrorCorrupt, if the volume is under repair.
 Task<Result<Superblock>> read_superblock(BlockDevice& disk);
 
 }  // namespace rollfs

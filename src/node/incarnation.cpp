@@ -84,6 +84,7 @@ Task<Result<>> Incarnation::join() {
   CO_TRY(std::move(admission));
   // A growth or a repair may have begun while this node waited, and only members are told.
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
+  CO_TRY(co_await disk_features_->repair_superblock());
   if (dependencies_.options.restart || dependencies_.previous_key != 0) {
     filesystem_->start_grace_period();
   }

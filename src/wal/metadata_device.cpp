@@ -6,7 +6,7 @@ namespace rollfs {
 
 Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_t size) {
   Result<Buffer> whole = co_await disk.read(offset, size);
-  if (whole || whole.error().code != ENODATA) {
+  if (whole || whole.error().code != kErrorMedium) {
     co_return whole;
   }
   const size_t first_size = size / disk.get_sector_size() / 2 * disk.get_sector_size();

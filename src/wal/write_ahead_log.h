@@ -147,6 +147,10 @@ class WriteAheadLog {
   Task<Result<>> checkpoint();
 
   [[nodiscard]] uint64_t get_log_id() const { return header_.log_id; }
+  // Those that open() has found.
+  [[nodiscard]] const std::vector<ReplayedLog>& get_earlier_replays() const {
+    return header_.replays;
+  }
   [[nodiscard]] uint64_t get_running_sequence() const { return next_sequence_; }
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   // The transactions up to this one are at home. Not even the loss of the log undoes them, so the

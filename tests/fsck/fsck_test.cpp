@@ -13,8 +13,12 @@ TEST(FsckTest, RefusesVolumeInUse) {
 
 TEST(FsckTest, RefusesForeignDisk) {
   SimulatedCluster cluster({.node_count = 0});
-  cluster.get_disk().write_image(0, as_bytes("foreign"));
-  EXPECT_EQ(get_error_code(cluster.check_volume()), EMEDIUMTYPE);
+  for (const std::string& content :
+       {std::string(510, '\0') + "\x55\xaa", std::string(4086, '\0') + "SWAPSPACE2",
+        std::string(8192, 'f')}) {
+    cluster.get_disk().write_image(0, as_bytes(content));
+    EXPECT_EQ(get_error_code(cluster.check_volume()), EMEDIUMTYPE);
+  }
 }
 
 TEST(FsckTest, ChecksStateAfterReplayWithoutWriting) {

@@ -342,6 +342,7 @@ TEST_F(RepairTest, ReplaysLogWhoseHeaderIsLost) {
   require_value(node_.write_file("/logged", "logged"));
   node_.kill();
   erase_sector(superblock_.get_log_offset(0));
+  erase_sector(superblock_.get_slot_table_offset(0) - kBlockSize);  // The second header.
   EXPECT_EQ(get_error_code(node_.start()), kErrorCorrupt);
   repair_and_mount();
   EXPECT_EQ(require_value(node_.read_file("/logged")), "logged");

@@ -102,7 +102,10 @@ TEST_F(InvalidInputTest, RefusesForeignDevice) {
 TEST_F(InvalidInputTest, RefusesBadChecksum) {
   constexpr uint64_t kOffset = 40;
   const std::string original = read_at(open_superblock(), kOffset, 1);
-  write_at(open_superblock(), kOffset, std::string(1, static_cast<char>(~original[0])));
+  for (const uint64_t copy_offset : {uint64_t{0}, (2 * kMiB) - (4 * kKiB)}) {
+    write_at(open_superblock(), copy_offset + kOffset,
+             std::string(1, static_cast<char>(~original[0])));
+  }
 
   expect_mount_refusal("", "checksum");
   expect_refusal("fsck", "", "checksum");

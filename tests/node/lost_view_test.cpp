@@ -1,5 +1,6 @@
 // A cold start after damage to the newest view record.
 #include "format/view_codec.h"
+#include "fsck/repair.h"
 #include "rpc/protocol_version.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
@@ -35,7 +36,7 @@ TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
   }
 }
 
-TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
+TEST(LostViewTest, KeepsItsProtocolVersion) {
   for (const auto& [initial_version, version] :
        {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
     for (const uint64_t offset : {uint64_t{0}, kBodyOffset}) {
@@ -43,15 +44,32 @@ TEST(LostViewTest, KeepsItsProtocolVersionOrFailsWithoutItsHeader) {
       ASSERT_OK(cluster.start_all_nodes());
       SimulatedNode& node = cluster.get_node(0);
       ASSERT_OK(node.change_version(version));
-      cluster.advance_clock(2s);
       crash_with_damaged_view(cluster, offset);
-      if (offset == 0 && version == kProtocol12) {  // Protocol 1.3 writes both copies.
-        EXPECT_EQ(get_error_code(node.start()), kErrorCorrupt);
-      } else {
-        ASSERT_OK(node.start());
-        EXPECT_EQ(node.get_status().view->active_version, version);
-      }
+      ASSERT_OK(node.start());
+      EXPECT_EQ(node.get_status().view->active_version, version);
     }
+  }
+}
+
+TEST(LostViewTest, RepairOfBothRecordsKeepsTheProtocolVersion) {
+  for (const auto& [initial_version, version] :
+       {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
+    SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version, .format = 1});
+    ASSERT_OK(cluster.start_all_nodes());
+    ASSERT_OK(cluster.get_node(1).stop());  // Its heartbeat keeps `initial_version`.
+    SimulatedNode& node = cluster.get_node(0);
+    ASSERT_OK(node.change_version(version));
+    node.kill();
+    for (const size_t copy_index : {0, 1}) {
+      cluster.get_disk().write_image(cluster.get_superblock().get_view_offset(copy_index),
+                                     as_bytes("damage"));
+    }
+    SimulatedProcess& tool = cluster.get_tool_process();
+    const auto device = cluster.get_disk().open_device(tool);
+    ASSERT_OK(
+        cluster.get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
+    ASSERT_OK(node.start());
+    EXPECT_EQ(node.get_status().view->active_version, version);
   }
 }
 

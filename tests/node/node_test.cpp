@@ -55,6 +55,8 @@ TEST_P(NodeTest, RefusesUnsupportedVersionWithoutTrace) {
 }
 
 TEST_P(NodeTest, RefusesForeignAndDamagedDisk) {
+  cluster_.get_disk().write_image(cluster_.get_superblock().get_backup_offset().value_or(0),
+                                  as_bytes("damage"));
   cluster_.get_disk().write_image(100, as_bytes("damage"));
   EXPECT_EQ(get_error_code(first_.start()), kErrorCorrupt);
   cluster_.get_disk().write_image(0, as_bytes("foreign"));

@@ -176,8 +176,8 @@ TEST_P(MirroredLogTest, OneDamagedSectorOfTheLogOrTheLastBlocksLosesNothing) {
        }},
       {"medium error", [&](uint64_t offset) {
          unreadable_offsets = {offset};
-         device_ =
-             std::make_unique<BadSectorDevice>(std::move(device_), unreadable_offsets, ENODATA);
+         device_ = std::make_unique<BadSectorDevice>(std::move(device_), unreadable_offsets,
+                                                     kErrorMedium);
        }}};
   const auto restore_image = save_image(value);
   for (const uint64_t offset : offsets) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fs/volume.h"
+#include "membership/read_superblock.h"
 #include "membership/write_superblock.h"
 #include "node/superblock_refresh.h"
 
@@ -14,6 +15,16 @@ Task<Result<LockGuard>> DiskFeatures::lock_superblock() {
                                                   LockMode::kExclusive, LockQueueing::kFair));
   CO_TRY(co_await refresh_flags());
   co_return lock;
+}
+
+Task<Result<>> DiskFeatures::repair_superblock() {
+  const std::optional<Error> damage = CO_TRY(co_await read_intact_superblock(disk_)).primary_damage;
+  if (!damage) {
+    co_return {};
+  }
+  log_warning("restoring the superblock from its backup: {}", damage->to_string());
+  const LockGuard lock = CO_TRY(co_await lock_superblock());
+  co_return co_await write_superblock(disk_, superblock_);
 }
 
 Task<Result<>> DiskFeatures::enable_unwritten_extents() {

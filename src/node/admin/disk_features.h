@@ -21,6 +21,8 @@ class DiskFeatures {
   Task<Result<>> advance_acls(AclStage stage);
   // Adopts the flags that other nodes have set.
   Task<Result<>> refresh_flags();
+  // Overwrites the superblock with its backup if it is damaged.
+  Task<Result<>> repair_superblock();
 
   // As in ClusterFilesystem. The second fails with EPERM if `target` cannot use the disk format.
   void apply_view(const View& view);

@@ -60,10 +60,20 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
       CO_TRY(co_await check_existing_volume(environment, disk, options.is_forced));
   CO_TRY(co_await acquire_unused_disk(environment, disk, existing));
 
-  CO_TRY(co_await disk.write(0, {Buffer::copy_from({}, kSuperblockSize)}, Durability::kDurable));
+  // A mount would otherwise use the backup of the partly overwritten volume.
+  const Result<IntactSuperblock> previous = co_await read_intact_superblock(disk);
+  const uint64_t backup_offset =
+      previous ? previous->superblock.get_backup_offset().value_or(0) : 0;
+  for (const uint64_t offset : {backup_offset, uint64_t{0}}) {
+    CO_TRY(co_await disk.write(offset, {Buffer::copy_from({}, kSuperblockSize)},
+                               Durability::kDurable));
+  }
   CO_TRY(co_await write_empty_filesystem(environment, disk, superblock, options.root_user_id,
                                          options.root_group_id));
   CO_TRY(co_await write_initial_view(disk, superblock, versions.back()));
+  // The backup alone would look like damage.
+  CO_TRY(co_await disk.write(0, {Buffer::copy_from(encode_superblock(superblock))},
+                             Durability::kDurable));
   CO_TRY(co_await write_superblock(disk, superblock));
   co_return superblock;
 }
