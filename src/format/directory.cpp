@@ -171,6 +171,9 @@ Bytes encode_bucket(const BucketRecord& bucket) {
     append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kHistoryAndBlock, history});
     append_packed(payload, Le64(bucket.block));
   }
+  if (bucket.checksum != kNoChecksum) {
+    append_packed(payload, Le32(bucket.checksum));
+  }
   append_bytes(payload, bucket.inline_entries);
   return payload;
 }
@@ -183,6 +186,9 @@ Result<BucketRecord> decode_bucket(const Metadata& metadata, const Superblock& s
   if (encoded.layout != BucketLayout::kBlock) {
     bucket.history = decode_history(std::bit_cast<DiskHistory>(encoded.block_or_history));
     bucket.block = encoded.layout == BucketLayout::kHistory ? 0 : reader.read<Le64>().value();
+  }
+  if (bucket.block != 0 && !reader.is_complete()) {
+    bucket.checksum = reader.read<Le32>();
   }
   const ByteSpan entries = reader.get_remaining();
   if (reader.has_failed() || encoded.layout > BucketLayout::kHistoryAndBlock ||

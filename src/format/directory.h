@@ -67,7 +67,8 @@ struct BucketRecord {
   RecordNumber directory = 0;  // The inode.
   // If not 0, a block of type kBucketBlock whose payload is the encoded entries.
   BlockNumber block = 0;
-  Bytes inline_entries;  // The encoded entries if `block` is 0.
+  Bytes inline_entries;             // The encoded entries if `block` is 0.
+  Checksum checksum = kNoChecksum;  // Of `block`. Only in format 2.
   RecordHistory history;
 
   bool operator==(const BucketRecord&) const = default;

@@ -24,6 +24,8 @@ enum class MetadataType : uint16_t {
   kBucketBlock = 13,
   kXattrBlock = 14,
   kPendingNames = 15,
+  kSystemRecord = 16,
+  kSystemBlock = 17,
 };
 
 inline constexpr size_t kEnvelopeSize = 32;

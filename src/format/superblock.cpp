@@ -23,9 +23,10 @@ constexpr uint64_t kFeatureEnablingAcls = 8;
 constexpr uint64_t kFeatureSharedBlocks = 16;
 constexpr uint64_t kFeatureFormat2 = 32;
 constexpr uint64_t kFeatureConverting = 64;
+constexpr uint64_t kFeatureUnverifiedData = 128;
 constexpr uint64_t kKnownIncompatibleFeatures =
     kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls |
-    kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting;
+    kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting | kFeatureUnverifiedData;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -45,9 +46,8 @@ struct DiskSuperblock {
   Le64 records_per_group;
   Le64 blocks_per_group;
   Le64 device_identity;
-  Le64 converted_group_count;
-  std::array<Le64, kMaxSystemFileCount> system_inodes;
-  std::array<std::byte, 288> reserved;
+  std::array<Le64, kSystemInodeCount> system_inodes;
+  std::array<std::byte, 296> reserved;
 };
 static_assert(sizeof(DiskSuperblock) == 512);
 
@@ -149,7 +149,10 @@ uint64_t Superblock::get_bitmap_sector_count(UnitKind kind) const {
 uint64_t Superblock::get_group_record_reserve() const {
   // The planned size of a group, from which its records were counted, can be slightly larger.
   const uint64_t file_count = count_file_records(*this, get_group_size(*this));
-  return records_per_group > file_count + kRecordAlignment ? records_per_group - file_count : 0;
+  if (records_per_group > file_count + kRecordAlignment) {
+    return records_per_group - file_count;
+  }
+  return has_format_2 ? 1 : 0;  // The copy of the group header.
 }
 
 uint64_t Superblock::get_units_per_group(UnitKind kind) const {
@@ -252,6 +255,7 @@ Bytes encode_superblock(const Superblock& superblock) {
                                (superblock.is_enabling_acls ? kFeatureEnablingAcls : 0) |
                                (superblock.is_under_repair ? kFeatureUnderRepair : 0) |
                                (superblock.has_format_2 ? kFeatureFormat2 : 0) |
+                               (superblock.has_unverified_data ? kFeatureUnverifiedData : 0) |
                                (superblock.is_converting ? kFeatureConverting : 0) |
                                (superblock.has_shared_blocks ? kFeatureSharedBlocks : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
@@ -267,7 +271,6 @@ Bytes encode_superblock(const Superblock& superblock) {
       .records_per_group = superblock.records_per_group,
       .blocks_per_group = superblock.blocks_per_group,
       .device_identity = superblock.device_identity,
-      .converted_group_count = superblock.converted_group_count,
   };
   std::ranges::copy(superblock.system_inodes, encoded.system_inodes.begin());
   encoded.checksum = compute_superblock_checksum(encoded);
@@ -314,13 +317,12 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .has_shared_blocks = (encoded.incompatible_features & kFeatureSharedBlocks) != 0,
       .has_format_2 = (encoded.incompatible_features & kFeatureFormat2) != 0,
       .is_converting = (encoded.incompatible_features & kFeatureConverting) != 0,
-      .converted_group_count = static_cast<GroupIndex>(encoded.converted_group_count),
+      .has_unverified_data = (encoded.incompatible_features & kFeatureUnverifiedData) != 0,
       .device_identity = encoded.device_identity,
   };
   std::ranges::copy(encoded.system_inodes, superblock.system_inodes.begin());
   if (superblock.slot_count != encoded.slot_count ||
-      superblock.group_count != encoded.group_count ||
-      encoded.converted_group_count > encoded.group_count || !has_valid_layout(superblock)) {
+      superblock.group_count != encoded.group_count || !has_valid_layout(superblock)) {
     return make_error(kErrorCorrupt, "the superblock describes an impossible layout");
   }
   return superblock;

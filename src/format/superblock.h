@@ -29,9 +29,7 @@ using VolumeId = uint64_t;
 // The two resources that an allocation group hands out, each with its own bitmap.
 enum class UnitKind : uint8_t { kRecord = 0, kBlock = 1 };
 
-// An inode outside the namespace. The values are indexes in the superblock.
-enum class SystemFile : uint8_t { kDamageList = 0, kScrubCursor = 1, kSnapshots = 2, kQuotas = 3 };
-inline constexpr size_t kMaxSystemFileCount = 8;
+inline constexpr size_t kSystemInodeCount = 8;
 
 struct Superblock {
   VolumeId volume_id = 0;
@@ -57,10 +55,11 @@ struct Superblock {
   // Writers use the layouts of format 2. It can become true while the volume is mounted, on each
   // node at another time, so readers accept those layouts regardless of it. Needs protocol 1.3.
   bool has_format_2 = false;
-  bool is_converting = false;  // With `has_format_2`: some records may still have format 1.
-  GroupIndex converted_group_count = 0;  // The cursor of the conversion.
+  bool is_converting = false;        // With `has_format_2`: some records may still have format 1.
+  bool has_unverified_data = false;  // Likewise: data from before format 2 may have no checksums.
   uint64_t device_identity = 0;  // Of the device on which the volume was last opened; 0 if unknown.
-  std::array<RecordNumber, kMaxSystemFileCount> system_inodes{};  // By SystemFile; 0 if absent.
+  // Inodes outside the namespace, for the tables of snapshots and quotas. 0 if absent.
+  std::array<RecordNumber, kSystemInodeCount> system_inodes{};
 
   bool operator==(const Superblock&) const = default;
 
@@ -89,8 +88,8 @@ struct Superblock {
   [[nodiscard]] size_t get_payload_capacity() const;
   [[nodiscard]] uint64_t get_bits_per_bitmap_sector() const { return get_payload_capacity() * 8; }
   [[nodiscard]] uint64_t get_bitmap_sector_count(UnitKind kind) const;
-  // Returns how many records of each group only extensions of slot tables may use. Releases before
-  // 1.2.1 neither create nor respect that reserve.
+  // Returns how many records of each group only extensions of slot tables and the copy of its
+  // header may use. Releases before 1.2.1 neither create nor respect that reserve.
   [[nodiscard]] uint64_t get_group_record_reserve() const;
   [[nodiscard]] uint64_t get_units_per_group(UnitKind kind) const;
   // Returns the RecordNumber or BlockNumber that bit 0 of the bitmap of `group` stands for.

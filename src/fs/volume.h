@@ -24,6 +24,7 @@ enum class LockType : uint8_t {
   kOpen = 7,            // PR: the node may reference this inode. EX: no other node does.
   kInode = 8,           // The inode record, its extent tree and its data.
   kDirectoryTimes = 9,  // The times record of a shared directory.
+  kSystemFiles = 17,    // All system files. There is one.
   kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
   kGroup = 11,          // The header and the bitmaps of an allocation group.
   kGrowth = 12,         // Changes of the superblock: new groups and features. There is one.

@@ -105,6 +105,11 @@ Task<Result<>> check_group_bitmap(CheckContext& context, GroupIndex group, UnitK
   if (state.header != kUnopenedGroupHeader) {
     check.check_summary(summary);
   }
+  if (state.header->has_format_2() &&
+      summary.sums != compute_bitmap_sums(bitmap.get_bytes(), kind, context.superblock)) {
+    context.add_problem("group {}: the {} bitmap does not match the sums in the header", group,
+                        get_unit_name(kind));
+  }
   co_return {};
 }
 
@@ -119,8 +124,12 @@ void check_usage_counter(CheckContext& context, UnitKind kind, uint64_t used_cou
 }  // namespace
 
 Task<Result<>> check_allocation(CheckContext& context) {
+  CO_TRY(co_await check_system_files(context));
   std::vector<Task<Result<>>> tasks;
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
+    if (const auto& damage = context.groups[group].header_damage) {
+      context.add_problem("group {}: one copy of the header: {}", group, damage->to_string());
+    }
     if (context.groups[group].header) {
       for (const UnitKind kind : {UnitKind::kRecord, UnitKind::kBlock}) {
         tasks.push_back(context.report_damage("bitmap of group", group,

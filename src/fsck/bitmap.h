@@ -11,6 +11,7 @@ class Bitmap {
   static Task<Result<Bitmap>> read(const VolumeReader& reader, const Superblock& superblock,
                                    GroupIndex group, UnitKind kind, uint32_t sector_count);
 
+  [[nodiscard]] ByteSpan get_bytes() const { return bytes_; }
   // Returns the number of stored bits. All later ones are clear.
   [[nodiscard]] uint64_t get_size() const { return bytes_.size() * 8; }
   [[nodiscard]] bool is_set(uint64_t index) const {

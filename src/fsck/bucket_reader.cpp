@@ -15,7 +15,8 @@ Task<Result<std::vector<BucketEntry>>> read_bucket_entries(const CheckContext& c
   if (bucket.block == 0) {
     co_return decode_bucket_entries(bucket.inline_entries, context.superblock);
   }
-  const Metadata block = CO_TRY(co_await context.reader.read_block({bucket.block}));
+  const Metadata block =
+      CO_TRY(co_await context.reader.read_block({bucket.block, bucket.checksum}));
   CO_TRY(check_type(block, MetadataType::kBucketBlock));
   co_return decode_bucket_entries(block.payload, context.superblock);
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/system_files.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -19,6 +20,9 @@ Task<Result<>> run_step(const CheckContext& context, Task<Result<>> task, FsckPr
 }  // namespace
 
 std::string Owner::to_string() const {
+  if (value_ == kSystemRecord) {
+    return "a system file";
+  }
   return is_inode() ? fmt::format("inode {}", value_)
                     : fmt::format("the table of slot {}", value_ & ~kSlotFlag);
 }

@@ -69,9 +69,10 @@ struct DirectorySummary {
 };
 
 struct GroupState {
-  std::optional<GroupHeader> header;  // Empty if it is damaged.
-  bool is_scanned = false;            // scan_inodes() could read its header and record bitmap.
-  std::vector<InodeSummary> inodes;   // Sorted by index.
+  std::optional<GroupHeader> header;   // Empty if it is damaged.
+  std::optional<Error> header_damage;  // Of either the header or its copy.
+  bool is_scanned = false;             // scan_inodes() could read its header and record bitmap.
+  std::vector<InodeSummary> inodes;    // Sorted by index.
   std::array<std::vector<Claim>, 2> claims;  // By UnitKind.
 
   std::vector<Claim>& get_claims(UnitKind kind) { return claims.at(static_cast<size_t>(kind)); }

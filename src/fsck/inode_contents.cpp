@@ -69,7 +69,8 @@ void match_fields_to_extents(InodeContents& contents) {
 
 Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& contents) {
   contents.stored_blocks.push_back({contents.fields.xattr_block, 1});
-  const Result<Xattrs> xattrs = co_await read_xattr_block(context, contents.fields.xattr_block);
+  const Result<Xattrs> xattrs = co_await read_xattr_block(
+      context, {contents.fields.xattr_block, contents.fields.xattr_checksum});
   if (!xattrs) {
     contents.corrections.push_back("lost its extended attributes: " + xattrs.error().to_string());
     co_return xattrs.error().code == kErrorCorrupt ? Result<>() : Failure(xattrs.error());

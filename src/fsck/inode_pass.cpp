@@ -5,6 +5,7 @@
 #include "format/inode.h"
 #include "fsck/bitmap.h"
 #include "fsck/extent_walk.h"
+#include "fsck/group_headers.h"
 #include "fsck/inode_contents.h"
 #include "fsck/passes.h"
 #include "fsck/xattr_check.h"
@@ -107,10 +108,8 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
 
 Task<Result<>> scan_group(CheckContext& context, GroupIndex group) {
   const Superblock& superblock = context.superblock;
-  const Metadata header_sector =
-      CO_TRY(co_await context.reader.read_sector(superblock.get_group_offset(group)));
-  GroupHeader header = CO_TRY(decode_group_header(header_sector, superblock));
-  context.groups[group].header = header;
+  CO_TRY(co_await read_group_header(context, group));
+  GroupHeader header = *context.groups[group].header;
   const Bitmap bitmap =
       CO_TRY(co_await Bitmap::read(context.reader, superblock, group, UnitKind::kRecord,
                                    header.get_summary(UnitKind::kRecord).initialized_sector_count));

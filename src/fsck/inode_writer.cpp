@@ -71,10 +71,11 @@ Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents con
     }
     fields.index_record = TRY(stage_directory(rewrite, std::move(directory)));
   }
-  fields.xattr_block = 0;
-  if (!contents.xattrs.empty()) {
-    fields.xattr_block = TRY(stage_block(encode_xattrs(contents.xattrs))).block;
-  }
+  fields.has_format_2 |= context_.superblock.has_format_2;
+  const BlockPointer xattrs =
+      contents.xattrs.empty() ? BlockPointer{} : TRY(stage_block(encode_xattrs(contents.xattrs)));
+  fields.xattr_block = xattrs.block;
+  fields.xattr_checksum = xattrs.checksum;
   std::vector<Extent> extents =
       TRY(unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
   const ExtentNode root = TRY(stage_tree(std::move(extents), TreeKind::kFile));
@@ -158,9 +159,10 @@ Result<> InodeWriter::stage_buckets(std::span<const BucketEntry> entries, uint64
   BucketRecord bucket{.directory = number_,
                       .inline_entries = encode_bucket_entries({entries.begin(), entries.end()})};
   if (encoded_size > get_bucket_inline_capacity(context_.superblock)) {
-    bucket.block =
-        TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}))
-            .block;
+    const BlockPointer pointer =
+        TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));
+    bucket.block = pointer.block;
+    bucket.checksum = context_.superblock.has_format_2 ? pointer.checksum : kNoChecksum;
   }
   const RecordNumber record =
       TRY(stage_record(MetadataType::kDirectoryBucket, encode_bucket(bucket)));

@@ -30,5 +30,7 @@ Task<Result<>> check_namespace(CheckContext& context);
 
 // Compares the claims with each other, with the bitmaps and with the counters.
 Task<Result<>> check_allocation(CheckContext& context);
+// Its first step: verifies and claims the blocks of the system files.
+Task<Result<>> check_system_files(CheckContext& context);
 
 }  // namespace rollfs

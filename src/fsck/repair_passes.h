@@ -18,6 +18,8 @@ Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber r
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
 Task<Result<>> scan_records(RepairContext& context);
+// A step of scan_records(). The repair outdates their content, and no owner claims their blocks.
+Task<Result<>> erase_system_files(RepairContext& context);
 // A step of scan_records(): claims the blocks of one inode, and notes its corrections.
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode);
 

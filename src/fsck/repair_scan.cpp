@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "fsck/group_headers.h"
 #include "fsck/inode_contents.h"
 #include "fsck/repair_passes.h"
 #include "runtime/combinators.h"
@@ -17,13 +18,11 @@ constexpr size_t kMaxConcurrentFileCount = 16;  // Per group.
 Task<Result<uint64_t>> find_scan_limit(RepairContext& context, GroupIndex group) {
   const Superblock& superblock = context.superblock;
   const VolumeReader& reader = context.reader;
-  const std::optional<Metadata> sector =
-      CO_TRY(ignore_damage(co_await reader.read_sector(superblock.get_group_offset(group))));
-  Result<GroupHeader> header = decode_group_header(sector.value_or(Metadata{}), superblock);
-  if (!header) {
-    co_return superblock.records_per_group;
+  if (const Result<> result = co_await read_group_header(context, group); !result) {
+    co_return result.error().code == kErrorCorrupt ? Result<uint64_t>(superblock.records_per_group)
+                                                   : Failure(result.error());
   }
-  context.groups[group].header = *header;
+  std::optional<GroupHeader>& header = context.groups[group].header;
   uint64_t sector_index = header->get_summary(UnitKind::kRecord).initialized_sector_count;
   for (; sector_index < superblock.get_bitmap_sector_count(UnitKind::kRecord); ++sector_index) {
     const uint64_t index = sector_index * superblock.get_bits_per_bitmap_sector();
@@ -126,12 +125,14 @@ Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeR
 }
 
 Task<Result<>> scan_records(RepairContext& context) {
+  CO_TRY(co_await erase_system_files(context));
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.group_count);
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
     tasks.push_back(scan_group(context, group));
   }
-  return context.run_phase("scanning records", std::move(tasks), kMaxConcurrentGroupCount);
+  co_return co_await context.run_phase("scanning records", std::move(tasks),
+                                       kMaxConcurrentGroupCount);
 }
 
 }  // namespace rollfs

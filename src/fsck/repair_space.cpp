@@ -71,6 +71,9 @@ Task<Result<BitmapSummary>> rebuild_bitmap(RepairContext& context, GroupIndex gr
     set_bits(bitmap, range);
     summary.free_count -= range.count;
   }
+  if (superblock.has_format_2) {
+    summary.sums = compute_bitmap_sums(bitmap, kind, superblock);
+  }
 
   const auto stored = CO_TRY(co_await context.reader.read_sectors(
       superblock.get_bitmap_offset(group, kind, 0), sector_count));
@@ -93,9 +96,24 @@ Task<Result<>> rebuild_group(RepairContext& context, GroupIndex group, uint64_t&
   for (const UnitKind kind : {UnitKind::kRecord, UnitKind::kBlock}) {
     header.get_summary(kind) = CO_TRY(co_await rebuild_bitmap(context, group, kind, updates));
   }
-  if (context.groups[group].header != header) {
-    updates.push_back(context.make_update(context.superblock.get_group_offset(group),
-                                          MetadataType::kGroupHeader, encode_group_header(header)));
+  const Superblock& superblock = context.superblock;
+  GroupState& state = context.groups[group];
+  const GroupHeader stored = state.header.value_or(GroupHeader{});
+  if (superblock.has_format_2 && (!header.is_unused() || stored.has_format_2())) {
+    header.change_count = stored.change_count;
+    header.has_copy = std::ranges::none_of(state.get_claims(UnitKind::kRecord), [&](Claim claim) {
+      return claim.get_end() == superblock.records_per_group;
+    });
+    header.change_count += header != stored || !stored.has_format_2() ? 1 : 0;
+  }
+  if (state.header != header || state.header_damage) {
+    const Bytes payload = encode_group_header(header);
+    updates.push_back(context.make_update(superblock.get_group_offset(group),
+                                          MetadataType::kGroupHeader, payload));
+    if (header.has_copy) {
+      updates.push_back(context.make_update(get_header_copy_offset(superblock, group),
+                                            MetadataType::kGroupHeader, payload));
+    }
   }
   changed_count += updates.empty() ? 0 : 1;
   co_return co_await context.write_sectors(std::move(updates));

@@ -35,7 +35,7 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.is_enabling_acls = primary.is_enabling_acls;
   backup.has_format_2 = primary.has_format_2;
   backup.is_converting = primary.is_converting;
-  backup.converted_group_count = primary.converted_group_count;
+  backup.has_unverified_data = primary.has_unverified_data;
   backup.device_identity = primary.device_identity;
   backup.system_inodes = primary.system_inodes;
   backup.secret = primary.secret;

@@ -15,14 +15,15 @@ Result<> check_acl(std::string_view name, std::string_view value, uint32_t mode)
   return {};
 }
 
-Task<Result<Xattrs>> read_xattr_block(const CheckContext& context, BlockNumber block) {
-  const Metadata metadata = CO_TRY(co_await context.reader.read_block({block}));
+Task<Result<Xattrs>> read_xattr_block(const CheckContext& context, BlockPointer block) {
+  const Metadata metadata = CO_TRY(co_await context.reader.read_block(block));
   co_return decode_xattrs(metadata);
 }
 
 Task<Result<>> check_xattr_block(CheckContext& context, RecordNumber number, InodeFields fields) {
   context.claim_units(UnitKind::kBlock, fields.xattr_block, 1, Owner::from_inode(number));
-  const Xattrs xattrs = CO_TRY(co_await read_xattr_block(context, fields.xattr_block));
+  const Xattrs xattrs =
+      CO_TRY(co_await read_xattr_block(context, {fields.xattr_block, fields.xattr_checksum}));
   for (const auto& [name, value] : xattrs) {
     if (!is_acl_name(name)) {
       continue;

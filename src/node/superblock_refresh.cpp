@@ -1,6 +1,7 @@
 #include "node/superblock_refresh.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/read_superblock.h"
 
@@ -24,15 +25,15 @@ Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   superblock.volume_size = std::max(superblock.volume_size, stored.volume_size);
   superblock.has_unwritten_extents = stored.has_unwritten_extents;
   superblock.has_shared_blocks = stored.has_shared_blocks;
-  // A read that is older than the last one must not restart the conversion.
-  if (stored.has_format_2 && (!superblock.has_format_2 || superblock.is_converting)) {
-    superblock.has_format_2 = true;
-    superblock.is_converting = stored.is_converting;
-    superblock.converted_group_count = stored.converted_group_count;
+  if (stored.has_format_2) {
+    // A read that is older than the last one must not set these two again.
+    const bool is_first_read = !std::exchange(superblock.has_format_2, true);
+    superblock.is_converting = stored.is_converting && (is_first_read || superblock.is_converting);
+    superblock.has_unverified_data =
+        stored.has_unverified_data && (is_first_read || superblock.has_unverified_data);
   }
   superblock.device_identity = stored.device_identity;
-  std::ranges::transform(superblock.system_inodes, stored.system_inodes,
-                         superblock.system_inodes.begin(), std::ranges::max);
+  superblock.system_inodes = stored.system_inodes;
   superblock.has_acls |= stored.has_acls;
   superblock.is_enabling_acls =
       (superblock.is_enabling_acls || stored.is_enabling_acls) && !superblock.has_acls;

@@ -2,6 +2,7 @@
 // The checksums and hashes come from independent implementations of CRC32C and SipHash-2-4.
 #include "format/acl.h"
 #include "format/format_fixture.h"
+#include "format/system_files.h"
 #include "format/xattrs.h"
 #include "fs/directory/bucket_value.h"
 #include "support/golden_versions.h"
@@ -38,12 +39,12 @@ TEST_F(GoldenBytesTest, Superblock) {
 TEST_F(GoldenBytesTest, SuperblockOfFormat2) {
   superblock_.has_format_2 = superblock_.is_converting = true;
   superblock_.device_identity = 0x41;
-  superblock_.converted_group_count = 3;
+  superblock_.has_unverified_data = true;
   superblock_.system_inodes = {0x43, 0x44};
   const Bytes bytes = encode_superblock(superblock_);
-  EXPECT_EQ(bytes.at(16), std::byte{0x60});
+  EXPECT_EQ(bytes.at(16), std::byte{0xe0});
   EXPECT_EQ(Bytes(bytes.begin() + 144, bytes.begin() + 512),
-            decode_hex("4100000000000000 0300000000000000 4300000000000000 44", 368));
+            decode_hex("4100000000000000 4300000000000000 44", 368));
   EXPECT_EQ(require_value(decode_superblock(bytes)), superblock_);
 }
 
@@ -156,11 +157,40 @@ TEST_F(GoldenBytesTest, HistoryOfDirectoryRecords) {
   for (const auto& [bucket, text] : std::vector<std::pair<BucketRecord, std::string_view>>{
            {{.directory = 1, .inline_entries = decode_hex("abcd"), .history = history},
             "01000000000000 01 4800000000 470000 abcd"},
+           {{.directory = 1, .block = 0x2000, .checksum = 0x49},
+            "0100000000000000 0020000000000000 49000000"},
            {{.directory = 1, .block = 0x2000, .history = history},
             "01000000000000 02 4800000000 470000 0020000000000000"}}) {
     EXPECT_EQ(encode_bucket(bucket), decode_hex(text));
     EXPECT_EQ(decode_bucket(wrap_payload(kDirectoryBucket, decode_hex(text)), superblock_), bucket);
   }
+}
+
+TEST_F(GoldenBytesTest, SystemFiles) {
+  const SystemRecord record{{{}, {0x2000, 0x41}}};
+  const Bytes golden_record = decode_hex("0000000000000000 00000000 0020000000000000 41", 96);
+  EXPECT_EQ(encode_system_record(record), golden_record);
+  EXPECT_EQ(decode_system_record({MetadataType{16}, 0, golden_record}, superblock_), record);
+
+  const SystemBlock block{{0x2001, 0x42}, decode_hex("abcd")};
+  const Bytes golden_block = decode_hex("0120000000000000 42000000 abcd");
+  EXPECT_EQ(encode_system_block(block), golden_block);
+  EXPECT_EQ(decode_system_block({MetadataType{17}, 0, golden_block}, superblock_), block);
+}
+
+TEST_F(GoldenBytesTest, GroupHeaderOfFormat2) {
+  Bytes bitmap(2 * superblock_.get_payload_capacity());
+  bitmap.back() = std::byte{0x80};  // Its CRC32C differs from that of zeros by the polynomial.
+  const Bytes golden =
+      join_bytes(join_bytes(encode_group_header(group_), decode_hex("4100000000000000 01", 204)),
+                 decode_hex("00000000 68b2e288", 192));  // 3 * 0x82f63b78
+  group_.change_count = 0x41;
+  group_.has_copy = true;
+  group_.get_summary(UnitKind::kBlock).sums =
+      compute_bitmap_sums(bitmap, UnitKind::kBlock, superblock_);
+  EXPECT_EQ(encode_group_header(group_), golden);
+  EXPECT_EQ(decode_group_header({MetadataType::kGroupHeader, 0, golden}, superblock_), group_);
+  EXPECT_EQ(get_header_copy_offset(superblock_, 0), superblock_.get_record_offset(0x3eff));
 }
 
 TEST_F(GoldenBytesTest, Inode) {

@@ -1,4 +1,5 @@
 // Damaged metadata gives an error for what it describes, and leaves the rest of the volume usable.
+#include "format/group.h"
 #include "fs/filesystem_fixture.h"
 
 namespace rollfs {
@@ -18,17 +19,29 @@ class DamageTest : public FilesystemTest, public testing::WithParamInterface<uin
     }
   }
 
-  void damage_sector(uint64_t offset) {
-    require_value(cluster_->run_fsck());
+  void flip_bit(uint64_t offset) {
     Bytes byte = cluster_->get_disk().read_image(offset + GetParam(), 1);
     byte.front() ^= std::byte{0x10};
     cluster_->get_disk().write_image(offset + GetParam(), byte);
     expects_clean_volume_ = false;
+  }
+
+  void damage_sector(uint64_t offset) {
+    require_value(cluster_->run_fsck());
+    flip_bit(offset);
     require_value(cluster_->start_all_nodes());
   }
 
   void damage_record(RecordNumber number) {
     damage_sector(cluster_->get_superblock().get_record_offset(number));
+  }
+
+  void damage_group_header_and_copy(GroupIndex group) {
+    const Superblock& superblock = cluster_->get_superblock();
+    require_value(cluster_->run_fsck());
+    flip_bit(get_header_copy_offset(superblock, group));
+    flip_bit(superblock.get_group_offset(group));
+    require_value(cluster_->start_all_nodes());
   }
 
   void expect_rest_usable() {
@@ -107,14 +120,14 @@ TEST_P(DamageTest, Bucket) {
 }
 
 TEST_P(DamageTest, GroupHeader) {
-  damage_sector(cluster_->get_superblock().get_group_offset(0));
+  damage_group_header_and_copy(0);
   expect_rest_usable();
 }
 
 TEST_P(DamageTest, GroupHeaderOfBlocksThatAreFreed) {
   const Superblock& superblock = cluster_->get_superblock();
   const BlockNumber block = read_inode_record(file_).root.extents.front().value;
-  damage_sector(superblock.get_group_offset(superblock.get_group_of(UnitKind::kBlock, block)));
+  damage_group_header_and_copy(superblock.get_group_of(UnitKind::kBlock, block));
   EXPECT_OK(get_node(1).unlink_file("/directory/file"));
   expect_rest_usable();
 }

@@ -145,6 +145,14 @@ TEST_F(InodeValueTest, StatNeedsNoDiskUnderEveryProtocol) {
   }
 }
 
+TEST_F(InodeValueTest, HoleOfASparseFileNeedsNoDisk) {
+  open_shared_file();
+  ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));
+  EXPECT_TRUE(is_stat_without_disk());
+  EXPECT_TRUE(succeeds_without_disk([&] { return get_node(1).read_data(file_, 0, 10); }));
+  EXPECT_EQ(get_node(1).read_data(file_, kMiB, 10), "data");
+}
+
 TEST_F(InodeValueTest, StatOfASparseFileOfFormat1NeedsNoDiskButItsReadDoes) {
   open_shared_file(/*format=*/1);
   ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));

@@ -73,6 +73,10 @@ void VolumeEditor::edit_group_header(GroupIndex group, const Edit<GroupHeader>& 
   GroupHeader header = decode_group_header(read_sector(offset), superblock_).value();
   edit(header);
   write_sector(offset, MetadataType::kGroupHeader, encode_group_header(header));
+  if (header.has_copy) {
+    write_sector(get_header_copy_offset(superblock_, group), MetadataType::kGroupHeader,
+                 encode_group_header(header));
+  }
 }
 
 void VolumeEditor::edit_slot_header(SlotIndex slot, const Edit<SlotHeader>& edit) {
@@ -92,6 +96,9 @@ void VolumeEditor::flip_allocation_bit(UnitKind kind, uint64_t unit) {
   flip_bit(bitmap, bit);
   edit_group_header(group, [&](GroupHeader& header) {
     header.get_summary(kind).free_count += test_bit(bitmap, bit) ? -1 : 1;
+    update_bitmap_sum(header.get_summary(kind).sums, get_bitmap_region_size(superblock_, kind),
+                      index / superblock_.get_bits_per_bitmap_sector(), read_sector(offset).payload,
+                      bitmap);
   });
   write_sector(offset, MetadataType::kBitmap, std::move(bitmap));
 }

@@ -5,6 +5,7 @@
 #include "format/format_fixture.h"
 #include "format/heartbeat.h"
 #include "format/pending_names.h"
+#include "format/system_files.h"
 #include "format/view_codec.h"
 #include "format/xattrs.h"
 #include "fs/directory/bucket_value.h"
@@ -85,6 +86,12 @@ class MetadataTargets : FormatSamples {
         make_extent_target(TreeKind::kDirectory),
         make_payload_target(MetadataType::kGroupHeader, group_, decode_group_header,
                             encode_group_header),
+        make_payload_target(MetadataType::kGroupHeader, GroupHeader{group_.bitmaps, 1, true},
+                            decode_group_header, encode_group_header),
+        make_payload_target(MetadataType::kSystemRecord, SystemRecord{{{0x2000, 1}}},
+                            decode_system_record, encode_system_record),
+        make_payload_target(MetadataType::kSystemBlock, SystemBlock{{0x2000, 1}, Bytes(1)},
+                            decode_system_block, encode_system_block),
         make_payload_target(MetadataType::kSlotHeader, slot_header_, decode_slot_header,
                             encode_slot_header),
         make_payload_target(MetadataType::kSlotTable, slot_entries_, decode_slot_sector,

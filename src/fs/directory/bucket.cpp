@@ -94,15 +94,16 @@ void Bucket::serialize() {
   if (block_ != 0) {
     blocks_.free({std::exchange(block_, 0), 1});
   }
+  BlockPointer pointer;
   if (encoding.size() > get_bucket_inline_capacity(volume_.superblock)) {
-    block_ = blocks_
-                 .write_metadata_block(reservation, volume_.get_device(),
-                                       {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})},
-                                       /*has_checksum=*/false)
-                 .block;
+    pointer = blocks_.write_metadata_block(
+        reservation, volume_.get_device(),
+        {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})}, volume_.has_format_2());
+    block_ = pointer.block;
   }
-  volume_.log.update_sector(sector_, MetadataType::kDirectoryBucket,
-                            encode_bucket({directory_, block_, std::move(encoding)}));
+  volume_.log.update_sector(
+      sector_, MetadataType::kDirectoryBucket,
+      encode_bucket({directory_, block_, std::move(encoding), pointer.checksum}));
 }
 
 }  // namespace rollfs

@@ -136,7 +136,7 @@ Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
     co_return make_error(kErrorCorrupt, "it belongs to directory {}", record.directory);
   }
   if (record.block != 0) {
-    Metadata block = CO_TRY(co_await read_metadata_block(volume_, {record.block}));
+    Metadata block = CO_TRY(co_await read_metadata_block(volume_, {record.block, record.checksum}));
     CO_TRY(check_type(block, MetadataType::kBucketBlock));
     record.inline_entries = std::move(block.payload);
   }

@@ -37,6 +37,8 @@ class NameResolver {
                                                            size_t max_count);
   // Briefly takes each lock of the entries of `id` in PR, for which their writers commit.
   Task<Result<>> lock_all_entries(InodeId id);
+  // For the start of a listing, first moves the pending names of all nodes to their buckets.
+  Task<Result<LockedDirectory>> lock_for_listing(InodeId id, uint64_t cookie);
 
  private:
   struct FoundEntry {
@@ -48,7 +50,6 @@ class NameResolver {
 
   Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash,
                                        bool accepts_pending_name);
-  Task<Result<LockedDirectory>> lock_for_listing(InodeId id, uint64_t cookie);
   Task<Result<>> update_name_state(InodeId id, InodeId parent, std::string_view name);
   FoundEntry copy_entry(const LockedEntry& locked);
   Task<Result<Entry>> resolve_unlocked_entry(InodeId parent, FoundEntry found);

@@ -27,7 +27,7 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
              RecordNumber number, SectorPtr sector, InodeRecord record)
     : extents(volume, blocks, TreeKind::kFile, std::move(record.root)),
-      xattrs(volume, blocks, record.fields.xattr_block),
+      xattrs(volume, blocks, {record.fields.xattr_block, record.fields.xattr_checksum}),
       data(cache),
       volume_(volume),
       number_(number),
@@ -57,7 +57,9 @@ void Inode::raise_data_version() {
 void Inode::serialize() {
   fields_.has_format_2 |= volume_.has_format_2();
   has_durable_link = has_durable_link || fields_.link_count > 0;
-  fields_.xattr_block = xattrs.serialize();
+  const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/fields_.has_format_2);
+  fields_.xattr_block = pointer.block;
+  fields_.xattr_checksum = pointer.checksum;
   volume_.log.update_sector(sector_, MetadataType::kInode,
                             encode_inode(fields_, extents.serialize()));
 }

@@ -25,11 +25,6 @@ LockValue encode_inode_value(const Metadata& content, const Superblock& superblo
 // attribute, no unfinished operation, and at most one extent, at offset 0.
 LockValue encode_short_inode_value(const InodeRecord& record, uint64_t version);
 // Returns nothing for a value that is unset or malformed.
-std::optional<InodeValue> decode_inode_value(const LockValue& value,
-                                             const Superblock& superblock = {});
-
-inline LockValue encode_inode_value(const InodeRecord& record, uint64_t version) {
-  return encode_short_inode_value(record, version);
-}
+std::optional<InodeValue> decode_inode_value(const LockValue& value, const Superblock& superblock);
 
 }  // namespace rollfs

@@ -7,10 +7,11 @@ namespace rollfs {
 
 Task<Result<>> XattrStore::load() {
   if (!is_loaded()) {
-    const Result<Metadata> block = co_await read_metadata_block(volume_, {block_});
+    const Result<Metadata> block = co_await read_metadata_block(volume_, pointer_);
     Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
     if (!xattrs) {
-      co_return add_context(xattrs.error(), fmt::format("extended attribute block {}", block_));
+      co_return add_context(xattrs.error(),
+                            fmt::format("extended attribute block {}", pointer_.block));
     }
     xattrs_ = std::move(*xattrs);
   }
@@ -23,21 +24,19 @@ const std::string* XattrStore::find(std::string_view name) const {
 }
 
 void XattrStore::replace(Xattrs xattrs) {
-  if (block_ != 0) {
-    blocks_.free({std::exchange(block_, 0), 1});
+  if (pointer_.block != 0) {
+    blocks_.free({std::exchange(pointer_, {}).block, 1});
   }
   xattrs_ = std::move(xattrs);
   reservation_ = xattrs_.empty() ? Reservation() : blocks_.reserve(1);
 }
 
-BlockNumber XattrStore::serialize() {
-  if (block_ == 0 && !xattrs_.empty()) {
-    block_ = blocks_
-                 .write_metadata_block(reservation_, volume_.get_device(), encode_xattrs(xattrs_),
-                                       /*has_checksum=*/false)
-                 .block;
+BlockPointer XattrStore::serialize(bool has_checksum) {
+  if (pointer_.block == 0 && !xattrs_.empty()) {
+    pointer_ = blocks_.write_metadata_block(reservation_, volume_.get_device(),
+                                            encode_xattrs(xattrs_), has_checksum);
   }
-  return block_;
+  return pointer_;
 }
 
 }  // namespace rollfs

@@ -8,12 +8,12 @@ namespace rollfs {
 // A change frees the block at once, and the attributes get a new one at the next commit.
 class XattrStore {
  public:
-  // `block` is 0 if there is no attribute.
-  XattrStore(Volume& volume, BlockPool& blocks, BlockNumber block)
-      : volume_(volume), blocks_(blocks), block_(block) {}
+  // The block of `pointer` is 0 if there is no attribute.
+  XattrStore(Volume& volume, BlockPool& blocks, BlockPointer pointer)
+      : volume_(volume), blocks_(blocks), pointer_(pointer) {}
 
-  [[nodiscard]] bool is_empty() const { return block_ == 0 && xattrs_.empty(); }
-  [[nodiscard]] bool is_loaded() const { return block_ == 0 || !xattrs_.empty(); }
+  [[nodiscard]] bool is_empty() const { return pointer_.block == 0 && xattrs_.empty(); }
+  [[nodiscard]] bool is_loaded() const { return pointer_.block == 0 || !xattrs_.empty(); }
 
   Task<Result<>> load();
   // These two require load(). find() returns null if `name` does not exist.
@@ -23,14 +23,14 @@ class XattrStore {
   // Requires the owner to become dirty or to be freed, and a reservation from
   // SpaceManager::reserve() unless `xattrs` is empty. `xattrs` must fit a block.
   void replace(Xattrs xattrs);
-  // Stages the block if it has changed, and returns its number for the record of the owner.
-  BlockNumber serialize();
+  // Stages the block if it has changed, and returns its pointer for the record of the owner.
+  BlockPointer serialize(bool has_checksum);
 
  private:
   Volume& volume_;
   BlockPool& blocks_;
-  BlockNumber block_;        // 0 after a change.
-  Xattrs xattrs_;            // Empty while `block_` is not loaded.
+  BlockPointer pointer_;     // Block 0 after a change.
+  Xattrs xattrs_;            // Empty while the block is not loaded.
   Reservation reservation_;  // One block after a change.
 };
 

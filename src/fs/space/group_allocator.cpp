@@ -1,6 +1,7 @@
 #include "fs/space/group_allocator.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/log.h"
 #include "runtime/combinators.h"
@@ -77,19 +78,52 @@ Task<Result<>> GroupAllocator::prepare_downconversion(LockName name, LockMode /*
   return run_all(volume_.get_loop(), std::move(flushes));
 }
 
-Task<Result<GroupAllocator::LockedGroup>> GroupAllocator::lock_group(GroupIndex index) {
-  LockedGroup group{.index = index};
-  group.guard = CO_TRY(co_await volume_.lock(LockType::kGroup, index, LockMode::kExclusive));
-  group.header_sector =
-      CO_TRY(co_await volume_.log.load_sector(superblock_.get_group_offset(index)));
-  group.header = CO_TRY(decode_group_header(group.header_sector->get_content(), superblock_));
-  co_return group;
+Task<Result<>> GroupAllocator::scrub_group(GroupIndex index, bool repairs) {
+  LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
+  volume_.locks.release_when_idle(make_lock_name(LockType::kGroup, index));
+  if (group.is_converted() && !group.header.is_unused()) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    store_header(group);
+  }
+  CO_TRY(co_await scrub_bitmap(group, UnitKind::kRecord, repairs));
+  co_return co_await scrub_bitmap(group, UnitKind::kBlock, repairs);
+}
+
+// After a crash before the header is stored, the filled regions still count as damaged.
+Task<Result<>> GroupAllocator::scrub_bitmap(LockedGroup& group, UnitKind kind, bool repairs) {
+  BitmapSummary& summary = group.header.get_summary(kind);
+  const uint64_t region_size = get_bitmap_region_size(superblock_, kind);
+  uint64_t used_count = 0;
+  bool has_filled_region = false;
+  for (uint64_t first = 0; first < summary.initialized_sector_count; first += region_size) {
+    const uint64_t count = std::min(region_size, summary.initialized_sector_count - first);
+    Result<std::vector<SectorPtr>> sectors =
+        co_await group.load_verified_bitmaps(kind, first, count);
+    if (!sectors && sectors.error().code == kErrorCorrupt && repairs) {
+      log_error("marking a region of group {} as used: {}", group.get_index(),
+                sectors.error().to_string());
+      sectors = co_await group.fill_region(kind, first, count);
+      has_filled_region = true;
+    }
+    for (const SectorPtr& sector : CO_TRY(std::move(sectors))) {
+      for (const std::byte byte : sector->get_content().payload) {
+        used_count += std::popcount(std::to_integer<uint8_t>(byte));
+      }
+    }
+  }
+  if (has_filled_region) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    summary.free_count = superblock_.get_units_per_group(kind) - used_count;
+    store_header(group);
+    CO_TRY(co_await volume_.log.commit());
+  }
+  co_return {};
 }
 
 Task<Result<>> GroupAllocator::load_bitmap(const LockedGroup& group, UnitKind kind,
                                            uint64_t sector_index, SectorPtr& sector) {
   sector = CO_TRY(co_await volume_.log.load_sector(
-      superblock_.get_bitmap_offset(group.index, kind, sector_index)));
+      superblock_.get_bitmap_offset(group.get_index(), kind, sector_index)));
   co_return check_bitmap(sector->get_content(), superblock_);
 }
 
@@ -117,10 +151,11 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
                                                  uint64_t unit_count, BitmapSectors& sectors) {
   BitmapSummary& summary = group.header.get_summary(kind);
   uint64_t sector_index = summary.first_free_sector;
-  const uint64_t offset = superblock_.get_bitmap_offset(group.index, kind, sector_index);
+  const uint64_t offset = superblock_.get_bitmap_offset(group.get_index(), kind, sector_index);
   sectors.clear();
   if (sector_index >= summary.initialized_sector_count) {
-    const uint64_t version = CO_TRY(co_await read_stale_version(group.index, kind, sector_index));
+    const uint64_t version =
+        CO_TRY(co_await read_stale_version(group.get_index(), kind, sector_index));
     sectors[sector_index] = std::make_shared<Sector>(offset, Metadata{.version = version});
     ++summary.initialized_sector_count;
     co_return {};
@@ -128,26 +163,28 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
   const uint64_t sector_count =
       std::min({divide_rounding_up(unit_count, superblock_.get_bits_per_bitmap_sector()),
                 summary.initialized_sector_count - sector_index, kMaxBitmapReadCount});
-  if (sector_count == 1) {
-    co_return co_await load_bitmap(group, kind, sector_index, sectors[sector_index]);
-  }
-  std::vector<SectorPtr> loaded = CO_TRY(co_await volume_.log.load_sectors(offset, sector_count));
+  std::vector<SectorPtr> loaded =
+      CO_TRY(co_await group.load_verified_bitmaps(kind, sector_index, sector_count));
   for (SectorPtr& sector : loaded) {
-    CO_TRY(check_bitmap(sector->get_content(), superblock_));
     sectors[sector_index++] = std::move(sector);
   }
   co_return {};
 }
 
 // Also stores the header, which changes with every bitmap sector.
-void GroupAllocator::update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap) {
+void GroupAllocator::update_bitmap(LockedGroup& group, UnitKind kind, const SectorPtr& sector,
+                                   Bytes bitmap) {
   if (sector->get_content().version == 0) {
     initialization_sequence_ = volume_.log.get_running_sequence();
   }
-  volume_.log.update_sector(sector, MetadataType::kBitmap, std::move(bitmap));
-  volume_.log.update_sector(group.header_sector, MetadataType::kGroupHeader,
-                            encode_group_header(group.header));
-  updated_offsets_[group.index].insert({sector->get_offset(), group.header_sector->get_offset()});
+  group.store_bitmap(kind, sector, std::move(bitmap));
+  updated_offsets_[group.get_index()].insert(sector->get_offset());
+  store_header(group);
+}
+
+void GroupAllocator::store_header(LockedGroup& group) {
+  const std::vector<uint64_t> offsets = group.store_header();
+  updated_offsets_[group.get_index()].insert(offsets.begin(), offsets.end());
 }
 
 uint64_t GroupAllocator::get_claimable_count(GroupHeader& header, const Request& request) const {
@@ -155,10 +192,13 @@ uint64_t GroupAllocator::get_claimable_count(GroupHeader& header, const Request&
   const uint64_t reserve = request.kind == UnitKind::kBlock
                                ? get_group_reserve(superblock_)
                                : superblock_.get_group_record_reserve();
-  return free_count - std::min(free_count, request.may_use_reserve ? 0 : reserve);
+  // Claims start at the lowest address, so the record that they leave is that of the copy.
+  const uint64_t copy_count = request.kind == UnitKind::kRecord && header.has_copy ? 1 : 0;
+  return free_count -
+         std::min(free_count, std::max(request.may_use_reserve ? 0 : reserve, copy_count));
 }
 
-// Reads the header without its lock, so the answer is a hint.
+// Reads the header without its lock, so the answer is a hint. A damaged one may have a copy.
 Task<Result<>> GroupAllocator::probe_group(GroupIndex index, const Request& request,
                                            std::set<GroupIndex>& candidates) {
   Result<GroupHeader> header = GroupHeader{};
@@ -167,10 +207,10 @@ Task<Result<>> GroupAllocator::probe_group(GroupIndex index, const Request& requ
   } else {
     header = Failure(sector.error());
   }
-  if (!header && !skip_if_damaged(header.error(), index)) {
+  if (!header && header.error().code != kErrorCorrupt) {
     co_return Failure(header.error());
   }
-  if (header && get_claimable_count(*header, request) > 0) {
+  if (!header || get_claimable_count(*header, request) > 0) {
     candidates.insert(index);
   }
   co_return {};
@@ -207,7 +247,7 @@ Task<Result<uint64_t>> GroupAllocator::claim(Request request) {
 }
 
 Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const Request& request) {
-  LockedGroup group = CO_TRY(co_await lock_group(index));
+  LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
   BitmapSummary& summary = group.header.get_summary(request.kind);
   const uint64_t count = std::min(request.count, get_claimable_count(group.header, request));
   BitmapSectors sectors;
@@ -234,7 +274,8 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
                                            const Request& request, uint64_t max_count) {
   BitmapSummary& summary = group.header.get_summary(request.kind);
   const uint64_t first_bit = summary.first_free_sector * superblock_.get_bits_per_bitmap_sector();
-  const uint64_t first_unit = superblock_.get_first_unit(group.index, request.kind) + first_bit;
+  const uint64_t first_unit =
+      superblock_.get_first_unit(group.get_index(), request.kind) + first_bit;
   const uint64_t bit_count = std::min(superblock_.get_bits_per_bitmap_sector(),
                                       superblock_.get_units_per_group(request.kind) - first_bit);
   const bool is_block = request.kind == UnitKind::kBlock;
@@ -259,7 +300,7 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
   }
   summary.free_count -= claimed_count;
   summary.first_free_sector += bit == bit_count ? 1 : 0;
-  update_bitmap(group, sector, std::move(bitmap));
+  update_bitmap(group, request.kind, sector, std::move(bitmap));
   return claimed_count;
 }
 
@@ -291,7 +332,7 @@ Task<Result<>> GroupAllocator::release_unless_damaged(GroupIndex index, UnitKind
 
 Task<Result<>> GroupAllocator::release_to_group(GroupIndex index, UnitKind kind,
                                                 std::deque<OwnedRange>& ranges) {
-  LockedGroup group = CO_TRY(co_await lock_group(index));
+  LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
   const uint64_t first_unit = superblock_.get_first_unit(index, kind);
   const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
   BitmapSectors sectors;
@@ -319,7 +360,7 @@ Task<Result<>> GroupAllocator::release_to_group(GroupIndex index, UnitKind kind,
 Result<> GroupAllocator::release_range(LockedGroup& group, UnitKind kind,
                                        const BitmapSectors& sectors, const OwnedRange& range) {
   const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
-  const uint64_t first_bit = range.first - superblock_.get_first_unit(group.index, kind);
+  const uint64_t first_bit = range.first - superblock_.get_first_unit(group.get_index(), kind);
   const uint64_t first_sector = first_bit / bits_per_sector;
   std::vector<Bytes> bitmaps;
   for (uint64_t bit = first_bit, end = first_bit + range.count; bit < end;) {
@@ -329,14 +370,15 @@ Result<> GroupAllocator::release_range(LockedGroup& group, UnitKind kind,
     const uint64_t cleared_count = flip_run(bitmap, index, index + count, true);
     bit += cleared_count;
     if (cleared_count < count) {
-      return make_error(kErrorCorrupt, "bit {} of group {} is already clear", bit, group.index);
+      return make_error(kErrorCorrupt, "bit {} of group {} is already clear", bit,
+                        group.get_index());
     }
   }
   BitmapSummary& summary = group.header.get_summary(kind);
   summary.free_count += range.count;
   summary.first_free_sector = std::min<uint64_t>(summary.first_free_sector, first_sector);
   for (size_t index = 0; index < bitmaps.size(); ++index) {
-    update_bitmap(group, sectors.at(first_sector + index), std::move(bitmaps[index]));
+    update_bitmap(group, kind, sectors.at(first_sector + index), std::move(bitmaps[index]));
   }
   table_.erase(range.position);
   return {};

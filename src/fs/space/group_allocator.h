@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "format/group.h"
+#include "fs/space/locked_group.h"
 #include "fs/space/slot_table.h"
 
 namespace rollfs {
@@ -35,6 +35,10 @@ class GroupAllocator : private LockHooks {
   // be read, which `restore_range` receives.
   Task<Result<>> release(UnitKind kind, const std::vector<OwnedRange>& ranges,
                          std::function<void(OwnedRange)> restore_range);
+  // Verifies the header and the bitmaps, and gives a used group the format of the volume. Fails
+  // with kErrorCorrupt if damage remains. `repairs` sets all bits in the damaged regions of a
+  // bitmap, which leaks their free units until an offline repair.
+  Task<Result<>> scrub_group(GroupIndex index, bool repairs);
 
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
 
@@ -44,25 +48,20 @@ class GroupAllocator : private LockHooks {
     Buffer content;
   };
 
-  struct LockedGroup {
-    LockGuard guard;
-    GroupIndex index = 0;
-    SectorPtr header_sector;
-    GroupHeader header;
-  };
   // Bitmap sectors by their index in the bitmap.
   using BitmapSectors = std::map<uint64_t, SectorPtr>;
 
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
 
-  Task<Result<LockedGroup>> lock_group(GroupIndex index);
   Task<Result<>> load_bitmap(const LockedGroup& group, UnitKind kind, uint64_t sector_index,
                              SectorPtr& sector);
   Task<Result<uint64_t>> read_stale_version(GroupIndex group, UnitKind kind, uint64_t sector_index);
   Task<Result<>> load_next_bitmaps(LockedGroup& group, UnitKind kind, uint64_t unit_count,
                                    BitmapSectors& sectors);
-  void update_bitmap(LockedGroup& group, const SectorPtr& sector, Bytes bitmap);
+  void update_bitmap(LockedGroup& group, UnitKind kind, const SectorPtr& sector, Bytes bitmap);
+  void store_header(LockedGroup& group);
+  Task<Result<>> scrub_bitmap(LockedGroup& group, UnitKind kind, bool repairs);
 
   [[nodiscard]] uint64_t get_claimable_count(GroupHeader& header, const Request& request) const;
   Task<Result<>> probe_group(GroupIndex index, const Request& request,

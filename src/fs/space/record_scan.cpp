@@ -31,12 +31,21 @@ Task<Result<>> scan_batch(const Volume& volume, RecordNumber first, ByteSpan bit
   co_return {};
 }
 
-Task<Result<>> scan_group(const Volume& volume, GroupIndex group,
-                          const RecordVisitor& visit_record) {
+}  // namespace
+
+Task<Result<GroupHeader>> read_group_header(const Volume& volume, GroupIndex group) {
   const Superblock& superblock = volume.superblock;
   const MetadataDevice device = volume.get_device();
-  const Metadata sector = CO_TRY(co_await device.read_sector(superblock.get_group_offset(group)));
-  GroupHeader header = CO_TRY(decode_group_header(sector, superblock));
+  const auto primary = co_await device.read_sector(superblock.get_group_offset(group));
+  const auto copy = co_await device.read_sector(get_header_copy_offset(superblock, group));
+  co_return choose_group_header(primary, copy, superblock);
+}
+
+Task<Result<>> scan_group_records(const Volume& volume, GroupIndex group,
+                                  RecordVisitor visit_record) {
+  const Superblock& superblock = volume.superblock;
+  const MetadataDevice device = volume.get_device();
+  GroupHeader header = CO_TRY(co_await read_group_header(volume, group));
   const size_t batch_size = kMiB / superblock.sector_size / 8;  // In bytes of the bitmap.
   RecordNumber first = superblock.get_first_unit(group, UnitKind::kRecord);
   for (uint64_t index = 0; index < header.get_summary(UnitKind::kRecord).initialized_sector_count;
@@ -50,15 +59,6 @@ Task<Result<>> scan_group(const Volume& volume, GroupIndex group,
       first += batch.size() * 8;
       remaining = remaining.subspan(batch.size());
     }
-  }
-  co_return {};
-}
-
-}  // namespace
-
-Task<Result<>> scan_records(const Volume& volume, RecordVisitor visit_record) {
-  for (GroupIndex group = 0; group < volume.superblock.group_count; ++group) {
-    CO_TRY(co_await scan_group(volume, group, visit_record));
   }
   co_return {};
 }

@@ -72,6 +72,7 @@ class SpaceManager : private LockHooks {
   // Adds blocks that the slot table lists, and that another incarnation has claimed.
   void adopt_blocks(OwnedRange range);
 
+  GroupAllocator& get_groups() { return groups_; }
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
   [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }

@@ -1,4 +1,4 @@
-"""If the disk loses the writes of bitmaps and group headers, new files overwrite old ones."""
+"""If the disk loses the writes of bitmaps and group headers, new files spare the old ones."""
 
 import contextlib
 

@@ -1,0 +1,34 @@
+// Small files outside the namespace, whose content can be computed again. Record 0 points to the
+// first block of each, and each block to the next.
+#pragma once
+
+#include "format/block_checksum.h"
+#include "format/sector.h"
+
+namespace rollfs {
+
+// The values are indexes in the system record.
+enum class SystemFile : uint8_t { kDamageList = 0, kScrubCursor = 1, kConversionCursor = 2 };
+
+inline constexpr RecordNumber kSystemRecord = 0;
+inline constexpr size_t kMaxSystemFileSize = 256 * kKiB;
+inline constexpr size_t kSystemBlockCapacity = kBlockSize - kEnvelopeSize - 12;
+
+// By SystemFile. Block 0 stands for an empty file.
+using SystemRecord = std::array<BlockPointer, 8>;
+
+Bytes encode_system_record(const SystemRecord& record);
+// In a sector that was never written, every file is empty.
+Result<SystemRecord> decode_system_record(const Metadata& metadata, const Superblock& superblock);
+
+struct SystemBlock {
+  BlockPointer next;
+  Bytes content;  // Not empty.
+
+  bool operator==(const SystemBlock&) const = default;
+};
+
+Bytes encode_system_block(const SystemBlock& block);
+Result<SystemBlock> decode_system_block(const Metadata& metadata, const Superblock& superblock);
+
+}  // namespace rollfs

@@ -1,0 +1,114 @@
+#include "fs/system/system_files.h"
+
+#include "base/log.h"
+#include "fs/inode/block_reader.h"
+#include "fs/space/sector_replacement.h"
+
+namespace rollfs {
+
+SystemFiles::SystemFiles(Volume& volume, SpaceManager& space) : volume_(volume), space_(space) {
+  volume.set_hooks(LockType::kSystemFiles, *this);
+}
+
+Task<Result<>> SystemFiles::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+                                                   LockMode target_mode, LockValue& /*value*/) {
+  if (target_mode != LockMode::kProtectedRead) {
+    cached_files_.clear();
+  }
+  return volume_.flush_record(kSystemRecord);
+}
+
+Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
+  StoredFile stored;
+  const Result<SectorPtr> sector = co_await volume_.load_record(kSystemRecord);
+  const Result<SystemRecord> record =
+      sector ? decode_system_record((*sector)->get_content(), volume_.superblock)
+             : Failure(sector.error());
+  if (!record && record.error().code != kErrorCorrupt) {
+    co_return Failure(record.error());
+  }
+  if (record) {
+    stored.sector = *sector;
+    stored.record = *record;
+    stored.content =
+        CO_TRY(co_await read_system_file(record->at(static_cast<size_t>(file)), volume_.superblock,
+                                         std::bind_front(read_metadata_block, std::cref(volume_))));
+  } else {
+    stored.content.damage = record.error();
+  }
+  if (stored.content.damage) {
+    log_error("system file {} is damaged, and counts as empty: {}", static_cast<int>(file),
+              stored.content.damage->to_string());
+  }
+  co_return stored;
+}
+
+Task<Result<Bytes>> SystemFiles::read_file(SystemFile file) {
+  if (!volume_.has_format_2()) {
+    co_return Bytes();
+  }
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kProtectedRead));
+  if (!cached_files_.contains(file)) {
+    StoredFile stored = CO_TRY(co_await load_file(file));
+    cached_files_[file] = std::move(stored.content.bytes);
+  }
+  co_return cached_files_.at(file);
+}
+
+Task<Result<>> SystemFiles::scrub_files() {
+  const auto keep_content = [](ByteSpan bytes) { return Bytes(bytes.begin(), bytes.end()); };
+  for (const SystemFile file :
+       {SystemFile::kDamageList, SystemFile::kScrubCursor, SystemFile::kConversionCursor}) {
+    CO_TRY(co_await update_file(file, keep_content));
+  }
+  co_return {};
+}
+
+Task<Result<>> SystemFiles::update_file(SystemFile file,
+                                        std::function<Result<Bytes>(ByteSpan)> change_content) {
+  if (!volume_.has_format_2()) {
+    co_return make_error(EOPNOTSUPP, "disk format 1 has no system files");
+  }
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
+  StoredFile stored = CO_TRY(co_await load_file(file));
+  const auto cached = cached_files_.try_emplace(file, stored.content.bytes).first;
+  const Bytes bytes = CO_TRY(change_content(cached->second));
+  if (bytes == stored.content.bytes && !stored.content.damage) {
+    co_return co_await volume_.commit_record(kSystemRecord);
+  }
+  if (bytes.size() > kMaxSystemFileSize) {
+    co_return make_error(EFBIG, "a system file cannot have {} bytes", bytes.size());
+  }
+  // A sector that seems unwritten may have been overwritten.
+  if (!stored.sector || stored.sector->get_content().type == MetadataType::kUnwritten) {
+    stored.sector =
+        CO_TRY(co_await replace_sector(volume_, volume_.superblock.get_record_offset(kSystemRecord),
+                                       MetadataType::kSystemRecord, encode_system_record({})));
+  }
+  const size_t block_count = divide_rounding_up(bytes.size(), kSystemBlockCapacity);
+  Reservation reservation = CO_TRY(co_await space_.reserve(block_count, SpacePriority::kRemoval));
+
+  BlockPool& blocks = space_.get_blocks();
+  BlockPointer next;
+  for (size_t index = block_count; index-- > 0;) {
+    const ByteSpan rest = ByteSpan(bytes).subspan(index * kSystemBlockCapacity);
+    const ByteSpan part = rest.first(std::min(rest.size(), kSystemBlockCapacity));
+    const Metadata block{MetadataType::kSystemBlock, 0,
+                         encode_system_block({next, Bytes(part.begin(), part.end())})};
+    next = blocks.write_metadata_block(reservation, volume_.get_device(), block,
+                                       /*has_checksum=*/true);
+  }
+  for (const BlockNumber block : stored.content.blocks) {
+    blocks.free({block, 1});
+  }
+  stored.record.at(static_cast<size_t>(file)) = next;
+  volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord,
+                            encode_system_record(stored.record));
+  cached->second = bytes;
+  reservation = {};
+  co_return co_await volume_.log.commit();
+}
+
+}  // namespace rollfs

@@ -1,0 +1,42 @@
+// Reads and replaces the system files of a volume with format 2.
+#pragma once
+
+#include <map>
+
+#include "fs/space/space_manager.h"
+#include "wal/system_file_reader.h"
+
+namespace rollfs {
+
+// A damaged file counts as empty, and its next update leaks the blocks from the damaged one on.
+// The caller may hold any lock but kSpace, kGroup and kGrowth.
+class SystemFiles : private LockHooks {
+ public:
+  SystemFiles(Volume& volume, SpaceManager& space);
+
+  // The content stays cached until another node changes a file.
+  Task<Result<Bytes>> read_file(SystemFile file);
+  // Atomically and durably replaces the content with the result of `change_content`, also on a full
+  // volume. Fails with EFBIG if that exceeds kMaxSystemFileSize, and with EOPNOTSUPP in format 1.
+  Task<Result<>> update_file(SystemFile file,
+                             std::function<Result<Bytes>(ByteSpan)> change_content);
+  // Reads every file from the disk, and writes the damaged ones again, from the cache or empty.
+  Task<Result<>> scrub_files();
+
+ private:
+  struct StoredFile {
+    SectorPtr sector;  // Null if the system record is damaged.
+    SystemRecord record;
+    SystemFileContent content;
+  };
+
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+  Task<Result<StoredFile>> load_file(SystemFile file);
+
+  Volume& volume_;
+  SpaceManager& space_;
+  std::map<SystemFile, Bytes> cached_files_;
+};
+
+}  // namespace rollfs
