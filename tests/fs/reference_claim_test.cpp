@@ -159,6 +159,7 @@ TEST_P(ReferenceClaimTest, SurvivesTheUnmountOfAllMembers) {
 TEST_P(ReferenceClaimTest, KeepsMoreRemovedFilesThanTheGracePeriod) {
   constexpr size_t kFileCount = 8300;
   std::vector<InodeId> files;
+  files.reserve(kFileCount);
   for (size_t index = 0; index < kFileCount; ++index) {
     files.push_back(require_value(get_node(kHolder).create_file(fmt::format("/{}", index))));
   }
