@@ -36,6 +36,8 @@ struct Attributes {
   Timestamp change_time;
   // How long the caller may cache these attributes, unless KernelCache invalidates them earlier.
   Duration max_cache_duration = Duration::max();
+
+  bool operator==(const Attributes&) const = default;
 };
 
 // The result of resolving or creating a name. It carries one reference to the inode.
@@ -93,6 +95,7 @@ struct AttributeChanges {
   bool clears_privileges = false;
   Caller* caller = nullptr;
   OwnerCheck check_owner;
+  std::function<Result<>(const AccessRules&)> check_access;  // Called under the same lock, if set.
 };
 
 struct XattrChange {
@@ -258,8 +261,13 @@ class KernelCache {
   virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {
     co_return;
   }
-  // The same for the owner and the group.
+  // The same for the permissions, under protocol 1.2.
   virtual Task<> update_ownership(InodeId /*id*/) { co_return; }
+  // Returns when the cached permissions are those of `attributes`, which are current meanwhile
+  // unless `version` is repeated. Must not wait for a call of the filesystem.
+  virtual Task<> update_permissions(Attributes attributes, uint64_t /*version*/) {
+    return update_ownership(attributes.id);
+  }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays

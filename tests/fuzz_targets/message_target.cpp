@@ -1,6 +1,7 @@
 // The decoders of the messages between nodes, from the disk stand-in and on the control socket.
 #include "disk/protocol.h"
 #include "fs/directory/scratch_time_exchange.h"
+#include "fs/open_files/open_file_codec.h"
 #include "fs/space/reference_claims.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
@@ -38,6 +39,14 @@ FuzzTarget make_message_target() {
                              encode_file_lock_message),
       make_round_trip_target(list_forwarding_samples(kRootInode), decode_forwarding_message,
                              encode),
+      make_round_trip_target(
+          std::vector<OpenFileMessage>{{kSampleVersion, 1, SizeUpdate{kRootInode, {2, 3}}},
+                                       {kSampleVersion, 1, UseQuery{kRootInode}},
+                                       {kSampleVersion, 1, WatcherReply::kOpen},
+                                       {kSampleVersion, 1, PermissionUpdate{{kRootInode}, 2}},
+                                       {kSampleVersion, 1, HolderQuery{kRootInode}},
+                                       {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}}},
+          decode_open_file_message, encode_open_file_message),
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
       make_round_trip_target(
           std::vector<ScratchTimesMessage>{

@@ -21,6 +21,7 @@ struct KernelCacheCalls {
   std::vector<InodeId> revoked_names;
   std::vector<InodeId> revoked_entries;
   std::vector<InodeId> dropped_idle_references;
+  std::vector<Attributes> updated_permissions;
 };
 
 struct SimulatedMountOptions {
@@ -97,6 +98,10 @@ class SimulatedMount : public MountFrontend,
   }
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override {
     return open_files_.update_size(id, size, may_have_shrunk);
+  }
+  Task<> update_permissions(Attributes attributes, uint64_t /*version*/) override {
+    kernel_cache_calls_.updated_permissions.push_back(attributes);
+    co_return;
   }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;

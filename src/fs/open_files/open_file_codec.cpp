@@ -1,11 +1,21 @@
 #include "fs/open_files/open_file_codec.h"
 
+#include "format/disk_timestamp.h"
 #include "format/superblock.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
 
-enum class OpenFileMessageType : uint8_t { kSizeUpdate = 1, kUseQuery, kReply, kDataPush };
+enum class OpenFileMessageType : uint8_t {
+  kSizeUpdate = 1,
+  kUseQuery,
+  kReply,
+  kDataPush,
+  kPermissionUpdate,
+  kHolderQuery,
+  kHolderList
+};
 
 struct OpenFileHeader {
   Le16 major_version;
@@ -40,6 +50,55 @@ struct EncodedDataPush {
   uint8_t requests_lock;
 };
 static_assert(sizeof(EncodedDataPush) == 29);
+
+struct EncodedInodeId {
+  Le64 number;
+  Le32 generation;
+};
+
+struct EncodedPermissionUpdate {
+  EncodedInodeId file;
+  Le64 version;
+  Le32 mode;
+  Le32 link_count;
+  Le32 user_id;
+  Le32 group_id;
+  Le32 device_number;
+  Le64 size;
+  Le64 allocated_size;
+  DiskTimestamp access_time;
+  DiskTimestamp modification_time;
+  DiskTimestamp change_time;
+};
+static_assert(sizeof(EncodedPermissionUpdate) == 92);
+
+// A HolderList is their count in 4 bytes, followed by these.
+struct EncodedHolder {
+  Le16 slot;
+  Le64 incarnation;
+};
+
+EncodedPermissionUpdate pack_body(const PermissionUpdate& update) {
+  const Attributes& file = update.attributes;
+  return {{file.id.number, file.id.generation},
+          update.version,
+          file.mode,
+          file.link_count,
+          file.user_id,
+          file.group_id,
+          file.device_number,
+          file.size,
+          file.allocated_size,
+          encode_timestamp(file.access_time),
+          encode_timestamp(file.modification_time),
+          encode_timestamp(file.change_time)};
+}
+
+EncodedInodeId pack_body(const HolderQuery& query) {
+  return {query.file.number, query.file.generation};
+}
+
+Le32 pack_body(const HolderList& list) { return static_cast<uint32_t>(list.nodes.size()); }
 
 EncodedDataPush pack_body(const DataPush& push) {
   return {push.file.number, push.file.generation, push.version, push.first_block,
@@ -90,6 +149,41 @@ std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReade
   return std::nullopt;
 }
 
+// The same for the types of kPermissionUpdateFeature.
+std::optional<OpenFileMessageBody> read_permission_body(OpenFileMessageType type,
+                                                        ByteReader& reader) {
+  if (type == OpenFileMessageType::kPermissionUpdate) {
+    if (const auto update = reader.read<EncodedPermissionUpdate>(); update.size <= kMaxFileSize) {
+      return PermissionUpdate{{{update.file.number, update.file.generation},
+                               update.mode,
+                               update.link_count,
+                               update.user_id,
+                               update.group_id,
+                               update.device_number,
+                               update.size,
+                               update.allocated_size,
+                               decode_timestamp(update.access_time),
+                               decode_timestamp(update.modification_time),
+                               decode_timestamp(update.change_time)},
+                              update.version};
+    }
+  } else if (type == OpenFileMessageType::kHolderQuery) {
+    const auto file = reader.read<EncodedInodeId>();
+    return HolderQuery{{file.number, file.generation}};
+  } else if (type == OpenFileMessageType::kHolderList) {
+    if (const size_t count = reader.read<Le32>();
+        count * sizeof(EncodedHolder) == reader.get_remaining().size()) {
+      HolderList list;
+      while (list.nodes.size() < count) {
+        const auto holder = reader.read<EncodedHolder>();
+        list.nodes.push_back({holder.slot, holder.incarnation});
+      }
+      return list;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Bytes encode_open_file_message(const OpenFileMessage& message) {
@@ -101,6 +195,10 @@ Bytes encode_open_file_message(const OpenFileMessage& message) {
   std::visit([&](const auto& body) { append_packed(output, pack_body(body)); }, message.body);
   if (const auto* push = std::get_if<DataPush>(&message.body)) {
     append_bytes(output, push->data);
+  } else if (const auto* list = std::get_if<HolderList>(&message.body)) {
+    for (const NodeId node : list->nodes) {
+      append_packed(output, EncodedHolder{node.slot, node.incarnation});
+    }
   }
   return output;
 }
@@ -108,13 +206,16 @@ Bytes encode_open_file_message(const OpenFileMessage& message) {
 Result<OpenFileMessage> decode_open_file_message(ByteSpan input) {
   ByteReader reader(input);
   const auto header = reader.read<OpenFileHeader>();
-  std::optional<OpenFileMessageBody> body = read_body(header.type, reader);
+  const ProtocolVersion version{header.major_version, header.minor_version};
+  std::optional<OpenFileMessageBody> body = header.type >= OpenFileMessageType::kPermissionUpdate &&
+                                                    has_feature(version, kPermissionUpdateFeature)
+                                                ? read_permission_body(header.type, reader)
+                                                : read_body(header.type, reader);
   if (!body || !reader.is_complete()) {
     return make_error(EPROTO, "open-file message of type {} and {} bytes is invalid",
                       static_cast<int>(header.type), input.size());
   }
-  return OpenFileMessage{
-      {header.major_version, header.minor_version}, header.request_id, std::move(*body)};
+  return OpenFileMessage{version, header.request_id, std::move(*body)};
 }
 
 }  // namespace rollfs

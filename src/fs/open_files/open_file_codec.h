@@ -46,13 +46,35 @@ struct DataPush {
   bool operator==(const DataPush&) const = default;
 };
 
+// Answered once the kernel of the receiver has the owner, the group and the mode of `attributes`.
+struct PermissionUpdate {
+  Attributes attributes;  // `max_cache_duration` is not sent.
+  uint64_t version = 0;   // Of the committed inode record.
+
+  bool operator==(const PermissionUpdate&) const = default;
+};
+
+// Asks the master of the open lock of `file` for a HolderList.
+struct HolderQuery {
+  InodeId file;
+
+  bool operator==(const HolderQuery&) const = default;
+};
+
+struct HolderList {
+  std::vector<NodeId> nodes;  // Empty if the sender does not know all.
+
+  bool operator==(const HolderList&) const = default;
+};
+
 enum class WatcherReply : uint8_t {
   kNotOpen,  // The sender has no descriptor of the file.
-  kOpen,     // The size is updated, or no descriptor has the queried use.
+  kOpen,     // The update is stored, or no descriptor has the queried use.
   kInUse,    // A descriptor has the queried use.
 };
 
-using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply, DataPush>;
+using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply, DataPush,
+                                         PermissionUpdate, HolderQuery, HolderList>;
 
 struct OpenFileMessage {
   ProtocolVersion version;

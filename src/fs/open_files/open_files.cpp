@@ -48,6 +48,7 @@ void OpenFiles::start() {
 void OpenFiles::stop() {
   is_running_ = false;
   watches_.stop();
+  permissions_.stop();
   restore_tasks_.cancel_all();
   request_tasks_.cancel_all();
   queued_files_.clear();
@@ -142,17 +143,21 @@ Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
                             transport_.get_previous_version()));
   if (const auto* reply = std::get_if<WatcherReply>(&message.body)) {
     client_.accept_reply(sender, message.request_id, *reply);
-    return {};
-  }
-  if (auto* push = std::get_if<DataPush>(&message.body)) {
+  } else if (auto* holders = std::get_if<HolderList>(&message.body)) {
+    client_.accept_holders(sender, message.request_id, std::move(*holders));
+  } else if (const auto* query = std::get_if<HolderQuery>(&message.body)) {
+    permissions_.answer_query(sender, message.request_id, *query);
+  } else if (const auto* permissions = std::get_if<PermissionUpdate>(&message.body)) {
+    permissions_.accept_update(sender, message.request_id, *permissions);
+  } else if (auto* push = std::get_if<DataPush>(&message.body)) {
     if (is_open(push->file)) {
       pusher_.accept_push(std::move(*push));
     }
-    return {};
+  } else {
+    const auto* update = std::get_if<SizeUpdate>(&message.body);
+    const InodeId file = update != nullptr ? update->file : std::get<UseQuery>(message.body).file;
+    request_tasks_.spawn_inline(answer_request(sender, message, file));
   }
-  const auto* update = std::get_if<SizeUpdate>(&message.body);
-  const InodeId file = update != nullptr ? update->file : std::get<UseQuery>(message.body).file;
-  request_tasks_.spawn_inline(answer_request(sender, message, file));
   return {};
 }
 

@@ -1,9 +1,10 @@
-// What nodes must know of each other's open files: their sizes, and their uses.
+// What nodes must know of each other's open files: their sizes, permissions and uses.
 #pragma once
 
 #include <set>
 
 #include "fs/open_files/data_pusher.h"
+#include "fs/open_files/permission_exchange.h"
 #include "fs/open_files/size_exchange.h"
 #include "fs/open_files/use_exclusion.h"
 
@@ -20,6 +21,7 @@ class OpenFiles {
 
   SizeExchange& get_sizes() { return sizes_; }
   [[nodiscard]] const SizeExchange& get_sizes() const { return sizes_; }
+  PermissionExchange& get_permissions() { return permissions_; }
   UseExclusion& get_uses() { return uses_; }
   DataPusher& get_pusher() { return pusher_; }
 
@@ -54,6 +56,7 @@ class OpenFiles {
   WatchSet watches_{volume_};
   SizeExchange sizes_;
   UseExclusion uses_;
+  PermissionExchange permissions_{volume_, transport_, references_, client_};
   DataPusher pusher_{volume_, transport_};
   bool is_running_ = false;
   std::shared_ptr<const View> previous_view_;  // As of the last handle_view_change().

@@ -32,7 +32,7 @@ class SizeExchange {
   // Returns nothing if there is nobody to tell.
   std::optional<SizeChange> record_change(const LockedInode& inode,
                                           std::optional<uint64_t> old_size);
-  // The same for a new owner or group, which is sent as a shrink to the current size.
+  // The same for new permissions, which protocol 1.2 sends as a shrink to the current size.
   std::optional<SizeChange> record_ownership_change(const LockedInode& inode) {
     return record_change(inode, /*old_size=*/UINT64_MAX);
   }

@@ -15,9 +15,20 @@ constexpr Duration kMaxResendInterval = 250ms;
 
 Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList watchers,
                                        std::vector<NodeId> skipped_nodes) {
-  if (!watchers) {
-    co_return false;
-  }
+  co_return watchers &&
+      (co_await run_request(std::move(request), std::move(watchers), std::move(skipped_nodes)))
+          .is_in_use;
+}
+
+Task<std::vector<NodeId>> WatcherClient::query_holders(NodeId master, InodeId file) {
+  co_return (
+      co_await run_request(HolderQuery{file}, std::make_shared<std::vector<NodeId>>(1, master), {}))
+      .holders;
+}
+
+Task<WatcherClient::RequestResult> WatcherClient::run_request(OpenFileMessageBody request,
+                                                              WatcherList watchers,
+                                                              std::vector<NodeId> skipped_nodes) {
   // Random, so that it differs from those of the predecessor in a live upgrade.
   const uint64_t id = volume_.environment.random.generate_integer();
   PendingRequest& pending = pending_requests_[id];
@@ -28,7 +39,11 @@ Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList 
   });
   pending.watchers = std::move(watchers);
   remove_departed_nodes(pending);
-  for (Duration interval = kMinResendInterval; !pending.awaited_nodes.empty();
+  // The shards of an unreachable master move long before its eviction.
+  const auto is_obsolete = [&, epoch = volume_.view->epoch] {
+    return std::holds_alternative<HolderQuery>(request) && volume_.view->epoch != epoch;
+  };
+  for (Duration interval = kMinResendInterval; !pending.awaited_nodes.empty() && !is_obsolete();
        interval = std::min(2 * interval, kMaxResendInterval)) {
     const Bytes message = encode_open_file_message({volume_.view->active_version, id, request});
     for (const NodeId node : pending.awaited_nodes) {
@@ -37,7 +52,7 @@ Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList 
     }
     co_await pending.answered.wait_until(volume_.get_loop().get_time() + interval);
   }
-  co_return pending.is_in_use;
+  co_return std::move(pending.result);
 }
 
 // A repeated request can be answered twice.
@@ -50,11 +65,18 @@ void WatcherClient::accept_reply(NodeId sender, uint64_t request_id, WatcherRepl
   if (reply == WatcherReply::kNotOpen) {
     std::erase(*request.watchers, sender);
   } else if (reply == WatcherReply::kInUse) {
-    request.is_in_use = true;
+    request.result.is_in_use = true;
     request.awaited_nodes.clear();
   }
   if (request.awaited_nodes.empty()) {
     request.answered.notify_all();
+  }
+}
+
+void WatcherClient::accept_holders(NodeId sender, uint64_t request_id, HolderList holders) {
+  if (const auto found = pending_requests_.find(request_id); found != pending_requests_.end()) {
+    found->second.result.holders = std::move(holders.nodes);
+    accept_reply(sender, request_id, WatcherReply::kOpen);
   }
 }
 

@@ -20,16 +20,27 @@ class WatcherClient {
   Task<bool> send_request(OpenFileMessageBody request, WatcherList watchers,
                           std::vector<NodeId> skipped_nodes = {});
   void accept_reply(NodeId sender, uint64_t request_id, WatcherReply reply);
+  // Returns the result of a HolderQuery, or no node if `master` does not answer before a new view.
+  Task<std::vector<NodeId>> query_holders(NodeId master, InodeId file);
+  void accept_holders(NodeId sender, uint64_t request_id, HolderList holders);
   void handle_view_change();
 
  private:
+  struct RequestResult {
+    bool is_in_use = false;
+    std::vector<NodeId> holders;
+  };
+
   struct PendingRequest {
     WatcherList watchers;
     std::vector<NodeId> awaited_nodes;
-    bool is_in_use = false;
+    RequestResult result;
     WaitQueue answered;
   };
 
+  // Returns the finished request.
+  Task<RequestResult> run_request(OpenFileMessageBody request, WatcherList watchers,
+                                  std::vector<NodeId> skipped_nodes);
   void remove_departed_nodes(PendingRequest& request) const;
 
   Volume& volume_;

@@ -149,6 +149,12 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       changes_rules || changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
       LockMode::kExclusive));
   Inode& inode = *file.inode;
+  if (changes.check_access) {
+    if (volume_.superblock.may_have_acls()) {
+      CO_TRY(co_await inode.xattrs.load());
+    }
+    CO_TRY(changes.check_access(get_access_rules(volume_, inode)));
+  }
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
   if (changes.requires_same_size && changes.size != inode.get_fields().size) {
     co_return make_error(kErrorNotAtEnd);
@@ -169,7 +175,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
 
   const Timestamp now = volume_.get_timestamp();
   InodeFields& fields = inode.modify_fields();
-  const uint32_t old_mode = fields.mode;
+  const Permissions old_permissions{fields.mode, fields.user_id, fields.group_id};
   if (changes.clears_privileges) {
     clear_privileges(fields, changes.caller);
   }
@@ -178,8 +184,6 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     apply_mode_to_acl(inode);
     acl_reservation = {};
   }
-  const bool has_new_ownership = changes.user_id.value_or(fields.user_id) != fields.user_id ||
-                                 changes.group_id.value_or(fields.group_id) != fields.group_id;
   fields.user_id = changes.user_id.value_or(fields.user_id);
   fields.group_id = changes.group_id.value_or(fields.group_id);
   fields.access_time = resolve_time(changes.access_time.value_or(fields.access_time), now);
@@ -208,10 +212,16 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     CO_TRY(co_await volume_.log.commit());
   }
   const Attributes attributes = report_attributes(file);
-  // The kernel refuses a link of another user's set-ID file without a request.
-  const bool may_permit_link = changes.permissions && (old_mode & (S_ISUID | S_ISGID)) != 0;
+  const bool has_new_permissions = PermissionExchange::needs_publication(
+      old_permissions, {attributes.mode, attributes.user_id, attributes.group_id});
+  const bool has_permission_updates = volume_.has_feature(kPermissionUpdateFeature);
+  if (has_new_permissions && has_permission_updates) {
+    file.directory = {};
+    CO_TRY(
+        co_await files_.get_open_files().get_permissions().publish_change(file.inode, attributes));
+  }
   if (std::optional<SizeChange> change =
-          (has_new_ownership || may_permit_link) && S_ISREG(attributes.mode)
+          has_new_permissions && !has_permission_updates && S_ISREG(attributes.mode)
               ? files_.get_sizes().record_ownership_change(file.inode)
               : files_.get_sizes().record_change(file.inode, old_size)) {
     change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);
