@@ -263,7 +263,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
-- Three tests have failed on saturated CPUs, and are not traced: `RemoteRenameTest.PathFollowsARenameThatOverlapsTheFirstLookup` (21 of 100 runs), and once each
+- Three tests have failed on saturated CPUs, and are not traced: once each
   `AttributeCoherenceTest.PermissionCheckSeesEachNewModeDuringASeriesOfFallocates` (an old mode) and `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.

@@ -168,9 +168,18 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
   arguments.path.back().name = name.text;
   pin.lookup_name = name;
   // The thread that moves the dentry back holds the lock of that parent until it has.
+  std::vector<KernelInodeId> parents;
   if (std::exchange(pin.may_have_moved_back, false)) {
+    parents = pin.parents;
+  }
+  // That includes a caller that has yet to process a reply from before the rename.
+  if (const Name* old_name = find_name(pin.directory);
+      old_name != nullptr && move.lookup_count == 0) {
+    parents.push_back(old_name->parent);
+  }
+  if (!parents.empty()) {
     const std::shared_ptr<WorkerThreads::Job> barrier =
-        dependencies_.workers.start_job([channel = dependencies_.channel, parents = pin.parents] {
+        dependencies_.workers.start_job([channel = dependencies_.channel, parents] {
           for (const KernelInodeId parent : parents) {
             channel.wait_for_inode_lock(parent);
           }
