@@ -75,6 +75,7 @@ struct InodeFields {
   uint32_t project_id = 0;
   // Except in a directory: the directory of the last create, link or rename, or 0 if unknown.
   RecordNumber last_parent = 0;
+  bool has_removed_link = false;  // Otherwise `last_parent` certainly has a name of the file.
   // Regular files only. A node may have acknowledged data from this block on without a commit.
   std::optional<uint64_t> first_deferred_block;
   RecordHistory history;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dlm/lock_manager.h"
+#include "fs/damage_report.h"
 #include "fs/filesystem.h"
 #include "fs/uncommitted_changes.h"
 #include "rpc/protocol_version.h"
@@ -60,6 +61,14 @@ struct Volume {
   ProtocolVersion usable_version;
   bool is_changing_version = false;  // From the preparation of a change until the next view.
   UncommittedChanges uncommitted_changes{log};
+  std::function<void(DamageReport)> damage_handler;
+
+  // Follows a failed read under the covering lock. Ignores every cause but a failed verification.
+  void report_damage(DamageReport report) const {
+    if (report.cause.code == kErrorCorrupt && damage_handler) {
+      damage_handler(std::move(report));
+    }
+  }
 
   // Commits a change of the names or attributes of `ids`, or only records it if `is_writeback`.
   // The caller keeps its locks, so that its result is still current afterward.

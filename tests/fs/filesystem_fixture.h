@@ -84,6 +84,7 @@ class FilesystemTest : public testing::Test {
   uint64_t count_lock_messages();
 
   // These wait for a checkpoint, then decode the record at its home location.
+  Metadata read_record(RecordNumber number);
   InodeRecord read_inode_record(InodeId id);
   DirectoryIndexRecord read_directory_index(InodeId id);
   // These return the extents of all leaves.
@@ -100,8 +101,6 @@ class FilesystemTest : public testing::Test {
   bool expects_clean_volume_ = true;
 
  private:
-  Metadata read_record(RecordNumber number);
-
   uint64_t seed_ = 0;
   bool uses_format_1_ = false;
 };

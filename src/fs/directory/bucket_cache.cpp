@@ -62,16 +62,18 @@ Task<Result<LockedBucket>> BucketCache::find_or_load(Access access, RecordNumber
   if (locked.bucket) {
     return begin_use(access, std::move(locked));
   }
-  return then(load(access.directory, number),
-              [this, access, number, result = std::move(locked)](
-                  Result<std::shared_ptr<Bucket>>&& loaded) mutable -> Result<LockedBucket> {
-                if (!loaded) {
-                  return add_context(loaded.error(), fmt::format("bucket {} of directory {}",
-                                                                 number, access.directory));
-                }
-                result.bucket = std::move(*loaded);
-                return begin_use(access, std::move(result));
-              });
+  return then(
+      load(access.directory, number),
+      [this, access, number, result = std::move(locked)](
+          Result<std::shared_ptr<Bucket>>&& loaded) mutable -> Result<LockedBucket> {
+        if (!loaded) {
+          volume_.report_damage({access.directory, add_context(loaded.error(), "bucket").value()});
+          return add_context(loaded.error(),
+                             fmt::format("bucket {} of directory {}", number, access.directory));
+        }
+        result.bucket = std::move(*loaded);
+        return begin_use(access, std::move(result));
+      });
 }
 
 LockedBucket BucketCache::begin_use(Access access, LockedBucket locked) {
@@ -131,20 +133,12 @@ BucketValue BucketCache::make_value(const Bucket& bucket) {
 Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
                                                         RecordNumber number) {
   SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
-  BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
-  if (record.directory != directory) {
-    co_return make_error(kErrorCorrupt, "it belongs to directory {}", record.directory);
-  }
-  if (record.block != 0) {
-    Metadata block = CO_TRY(co_await read_metadata_block(volume_, {record.block, record.checksum}));
-    CO_TRY(check_type(block, MetadataType::kBucketBlock));
-    record.inline_entries = std::move(block.payload);
-  }
+  const BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
+  std::vector<BucketEntry> entries =
+      CO_TRY(co_await read_bucket_entries(volume_, directory, record));
   if (is_current(number)) {
     co_return find(number);  // Another reader has loaded it meanwhile.
   }
-  std::vector<BucketEntry> entries =
-      CO_TRY(decode_bucket_entries(record.inline_entries, volume_.superblock));
   auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, std::move(sector));
   bucket->set_entries(std::move(entries));
   bucket->block_ = record.block;
@@ -212,7 +206,7 @@ void BucketCache::evict_excess() {
   if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 8))) {
     return;
   }
-  const uint64_t target_size = capacity_ / 4 * 3;
+  const uint64_t target_size = capacity_ / 8 * 7;
   std::vector<RecordNumber> victims;
   uint64_t victim_size = 0;
   for (const auto& [number, bucket] : buckets_) {

@@ -17,7 +17,7 @@ constexpr uint64_t kTypicalBucketMemorySize = 10 * kKiB;
 
 Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
                      SectorPtr sector, DirectoryIndexRecord record)
-    : buckets(volume, blocks, TreeKind::kDirectory, std::move(record.root)),
+    : buckets(volume, blocks, TreeKind::kDirectory, id.number, std::move(record.root)),
       stable_since(volume.get_loop().get_time()),
       volume_(volume),
       id_(id),
@@ -210,7 +210,7 @@ Task<Result<Extent>> DirectoryCache::find_bucket(const LockedDirectory& director
 Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& directory,
                                                        uint64_t name_hash, LockMode mode) {
   return and_then(find_bucket(directory, get_hash_key(name_hash)), [this, &directory,
-                                                                    mode](Extent range) {
+                                                                    mode](const Extent& range) {
     const bool reads_ahead = !directory->fields_.is_shared && !buckets_.is_current(range.value) &&
                              record_bucket_miss(*directory);
     return reads_ahead ? read_ahead_and_lock(directory, range, mode)
@@ -308,16 +308,22 @@ Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, ui
 void DirectoryCache::create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim,
                             Timestamp time) {
   const RecordNumber bucket = buckets_.create(id.number, std::move(bucket_claim))->get_number();
+  create_index(id, std::move(index_claim), time, {.extents = {{0, kHashKeyCount, bucket}}});
+}
+
+std::shared_ptr<Directory> DirectoryCache::create_index(InodeId id, RecordClaim index_claim,
+                                                        Timestamp time, ExtentNode root) {
   const RecordNumber index_record = index_claim.get_number();
   DirectoryIndexRecord record{{.directory = id.number,
                                .modification_time = time,
                                .change_time = time,
                                .last_writer = volume_.slot},
-                              {.extents = {{0, kHashKeyCount, bucket}}}};
+                              std::move(root)};
   auto directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
                                                index_claim.consume(), std::move(record));
   volume_.log.mark_dirty(*directory);
-  directories_[id.number] = std::move(directory);
+  directories_[id.number] = directory;
+  return directory;
 }
 
 Task<Result<>> DirectoryCache::free_buckets(Directory& directory) {

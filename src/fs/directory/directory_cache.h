@@ -108,6 +108,9 @@ class DirectoryCache : private LockHooks {
                               std::span<RecordClaim> claims, ClaimContent content,
                               SpacePriority priority = SpacePriority::kGrowth);
   void create(InodeId id, RecordClaim index_claim, RecordClaim bucket_claim, Timestamp time);
+  // Replaces any cached index. The caller makes the inode point to the claimed record.
+  std::shared_ptr<Directory> create_index(InodeId id, RecordClaim index_claim, Timestamp time,
+                                          ExtentNode root);
   // Frees the buckets of a removed directory, in transactions of bounded size.
   Task<Result<>> free_buckets(Directory& directory);
   // Frees the remaining records, in the step that frees the inode.

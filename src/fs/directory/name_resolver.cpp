@@ -23,7 +23,9 @@ uint64_t to_first_key(uint64_t cookie) {
 
 // Returns a placeholder if `error` is damage. A directory has none: it cannot be removed without
 // knowing that it is empty.
-Result<Entry> make_placeholder_if_damaged(InodeId id, uint32_t file_type, const Error& error) {
+Result<Entry> make_placeholder_if_damaged(const Volume& volume, InodeId parent, InodeId id,
+                                          uint32_t file_type, const Error& error) {
+  volume.report_damage({.inode = id.number, .cause = error, .parent = parent.number});
   if (error.code != kErrorCorrupt || S_ISDIR(file_type)) {
     return Failure(error);
   }
@@ -107,11 +109,13 @@ Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEn
   const bool is_first_lookup = !references_.find(found.id.number);
   Result<InodeReference> reference = co_await references_.acquire(found.id);
   if (!reference) {
-    co_return make_placeholder_if_damaged(found.id, found.file_type, reference.error());
+    co_return make_placeholder_if_damaged(volume_, parent, found.id, found.file_type,
+                                          reference.error());
   }
   const Result<Attributes> attributes = co_await attributes_.get_attributes(found.id);
   if (!attributes) {
-    co_return make_placeholder_if_damaged(found.id, found.file_type, attributes.error());
+    co_return make_placeholder_if_damaged(volume_, parent, found.id, found.file_type,
+                                          attributes.error());
   }
   if (attributes->link_count == 0) {
     co_return make_error(ESTALE);
@@ -125,13 +129,14 @@ Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEn
 
 Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
   const FoundEntry found = copy_entry(locked);
+  const InodeId parent = locked.directory->get_id();
   const bool is_directory = S_ISDIR(found.file_type);
   const Failure loss = make_error(kErrorCorrupt, "directory {} lists inode {}, which is lost",
-                                  locked.directory->get_id().number, found.id.number);
+                                  parent.number, found.id.number);
   Result<InodeReference> reference = co_await references_.acquire(found.id);
   if (!reference) {
     co_return make_placeholder_if_damaged(
-        found.id, found.file_type,
+        volume_, parent, found.id, found.file_type,
         reference.error().code == ESTALE ? loss.value() : reference.error());
   }
   // The index lock of a subdirectory precedes the bucket in the lock order.
@@ -140,7 +145,7 @@ Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
   }
   const Result<Attributes> attributes = co_await attributes_.get_attributes(found.id);
   if (!attributes || (attributes->link_count == 0 && !is_directory)) {
-    co_return make_placeholder_if_damaged(found.id, found.file_type,
+    co_return make_placeholder_if_damaged(volume_, parent, found.id, found.file_type,
                                           attributes ? loss.value() : attributes.error());
   }
   if (attributes->link_count == 0) {

@@ -53,4 +53,19 @@ Task<Result<Metadata>> read_metadata_block(const Volume& volume, BlockPointer po
   co_return metadata;
 }
 
+Task<Result<std::vector<BucketEntry>>> read_bucket_entries(const Volume& volume,
+                                                           RecordNumber directory,
+                                                           BucketRecord bucket) {
+  if (bucket.directory != directory) {
+    co_return make_error(kErrorCorrupt, "it belongs to directory {}", bucket.directory);
+  }
+  if (bucket.block == 0) {
+    co_return decode_bucket_entries(bucket.inline_entries, volume.superblock);
+  }
+  const Metadata block =
+      CO_TRY(co_await read_metadata_block(volume, {bucket.block, bucket.checksum}));
+  CO_TRY(check_type(block, MetadataType::kBucketBlock));
+  co_return decode_bucket_entries(block.payload, volume.superblock);
+}
+
 }  // namespace rollfs

@@ -85,8 +85,9 @@ ExtentTree::Node::Node(ExtentTree& owner, ExtentNode node_content)
       content(std::move(node_content)),
       children(content.level > 0 ? content.extents.size() : 0) {}
 
-ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root)
-    : volume_(volume), blocks_(blocks), kind_(kind), root_(*this, std::move(root)) {}
+ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode,
+                       ExtentNode root)
+    : volume_(volume), blocks_(blocks), kind_(kind), inode_(inode), root_(*this, std::move(root)) {}
 
 Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
   std::vector<MissingChild> missing;
@@ -212,7 +213,10 @@ Task<Result<>> ExtentTree::load_child(MissingChild child) {
                                                        kind_, volume_.superblock)
                                    : Failure(block.error());
   if (!content) {
-    co_return add_context(content.error(), fmt::format("extent node {}", child.reference.value));
+    const Failure failure =
+        add_context(content.error(), fmt::format("extent node {}", child.reference.value));
+    volume_.report_damage({inode_, failure.value(), child.reference.key});
+    co_return failure;
   }
   parent->children[index] = std::make_unique<Node>(*this, std::move(*content));
   parent->children[index]->block = child.reference.value;

@@ -22,13 +22,10 @@ class ExtentTree {
   // Each block can become an extent, of which a leaf has at least 84 after a split.
   static constexpr uint64_t kMinBlocksPerNode = 64;
 
-  ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, ExtentNode root);
+  ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode, ExtentNode root);
 
-  // Lets `cache` evict the nodes, which the kInode lock of `inode` covers.
-  void enable_eviction(ExtentNodeCache& cache, RecordNumber inode) {
-    cache_ = &cache;
-    inode_ = inode;
-  }
+  // For a file only.
+  void enable_eviction(ExtentNodeCache& cache) { cache_ = &cache; }
 
   // Loads the nodes that find() and replace() need for the range.
   Task<Result<>> load(uint64_t begin, uint64_t end);
@@ -116,7 +113,7 @@ class ExtentTree {
   BlockPool& blocks_;
   TreeKind kind_;
   ExtentNodeCache* cache_ = nullptr;
-  RecordNumber inode_ = 0;
+  RecordNumber inode_;
   // False once a change has met a leaf that a release before 1.2.1 filled without a spare entry.
   // Truncations and overwrites have no block to split such a leaf.
   bool keeps_spare_entries_ = true;

@@ -14,6 +14,12 @@ Result<> reject_placeholder(InodeId id) {
   return {};
 }
 
+// `value` is complete.
+Metadata to_record(const InodeValue& value) {
+  return {MetadataType::kInode, value.version,
+          encode_inode(value.record.fields, value.record.root)};
+}
+
 LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
   inode->handoff_state = HandoffState::kNone;
   if (guard.get_mode() == LockMode::kExclusive) {
@@ -26,14 +32,14 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
              RecordNumber number, SectorPtr sector, InodeRecord record)
-    : extents(volume, blocks, TreeKind::kFile, std::move(record.root)),
+    : extents(volume, blocks, TreeKind::kFile, number, std::move(record.root)),
       xattrs(volume, blocks, {record.fields.xattr_block, record.fields.xattr_checksum}),
       data(cache),
       volume_(volume),
       number_(number),
       sector_(std::move(sector)),
       fields_(record.fields) {
-  extents.enable_eviction(node_cache, number);
+  extents.enable_eviction(node_cache);
 }
 
 InodeFields& Inode::modify_fields() {
@@ -146,15 +152,22 @@ LockValue InodeCache::make_lock_value(RecordNumber number) const {
   return encode_inode_value(inode->sector_->get_content(), volume_.superblock);
 }
 
+std::optional<Metadata> InodeCache::find_record_copy(RecordNumber number,
+                                                     const LockGuard& guard) const {
+  if (const std::shared_ptr<Inode> inode = find(number)) {
+    return inode->sector_->get_content();
+  }
+  const std::optional<InodeValue> value = decode_inode_value(guard.get_value(), volume_.superblock);
+  return value && value->is_complete ? std::optional(to_record(*value)) : std::nullopt;
+}
+
 // Returns null if the record is not an inode. It is then under another lock, and is not cached.
 Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
                                                       std::optional<InodeValue> value) {
   SectorPtr sector;
   if (value && value->is_complete) {
     sector =
-        std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
-                                 Metadata{MetadataType::kInode, value->version,
-                                          encode_inode(value->record.fields, value->record.root)});
+        std::make_shared<Sector>(volume_.superblock.get_record_offset(number), to_record(*value));
   } else {
     if (range_reader_.should_read_range(number)) {
       co_await range_reader_.read_range(number);

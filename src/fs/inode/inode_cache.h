@@ -153,6 +153,9 @@ class InodeCache {
   // Returns the record of `inode`, which has no extents, and its attribute block to the pools.
   void destroy(Inode& inode);
 
+  // Returns the record as the cache or the value of its lock has it. Both exclude dirty changes.
+  [[nodiscard]] std::optional<Metadata> find_record_copy(RecordNumber number,
+                                                         const LockGuard& guard) const;
   // Returns null if the inode is not cached.
   [[nodiscard]] std::shared_ptr<Inode> find(RecordNumber number) const;
   [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }

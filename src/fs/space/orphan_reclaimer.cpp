@@ -57,6 +57,7 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
   InodeFields& fields = inode.modify_fields();
   fields.change_time = time;
   if (--fields.link_count > 0) {
+    fields.has_removed_link = true;
     return;
   }
   const InodeId id = inode.get_id();

@@ -1,0 +1,206 @@
+#include "fs/damage/damage_monitor.h"
+
+#include "base/escape.h"
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fs/damage/inode_check.h"
+#include "fs/damage/path_finder.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxPendingReportCount = 1024;
+constexpr size_t kMaxListSize = 128 * kKiB;
+
+// A full list stays as it is.
+void add_entry(DamageList& entries, const DamageEntry& entry) {
+  if (const auto found = std::ranges::find(entries, entry.inode, &DamageEntry::inode);
+      found != entries.end()) {
+    found->version = entry.version;
+    found->first_key = std::min(found->first_key, entry.first_key);
+    found->last_key = std::max(found->last_key, entry.last_key);
+    return;
+  }
+  entries.push_back(entry);
+  if (encode_damage_list(entries).size() > kMaxListSize) {
+    entries.pop_back();
+  }
+}
+
+void log_entry(const DamageEntry& entry) {
+  if (entry.inode.number == 0) {
+    log_error("the volume is damaged: {}", entry.cause);
+  } else {
+    log_error("{} (inode {}) is damaged: {}",
+              entry.path.empty() ? "a file of unknown path" : escape_control_characters(entry.path),
+              entry.inode.number, entry.cause);
+  }
+}
+
+}  // namespace
+
+DamageMonitor::DamageMonitor(const NamespaceServices& services, SystemFiles& system_files)
+    : services_(services), volume_(services.volume), system_files_(system_files) {
+  volume_.damage_handler = std::bind_front(&DamageMonitor::accept_report, this);
+}
+
+void DamageMonitor::accept_report(DamageReport report) {
+  if (!reported_inodes_.contains(report.inode) &&
+      pending_reports_.size() < kMaxPendingReportCount) {
+    reported_inodes_.insert(report.inode);
+    pending_reports_.push_back(std::move(report));
+    start_worker();
+  }
+}
+
+Task<> DamageMonitor::refresh_entries(Duration timeout) {
+  is_refresh_requested_ = true;
+  start_worker();
+  if (tasks_.get_task_count() > 0) {
+    co_await worker_finished_.wait_until(worker_start_time_ + timeout);
+  }
+}
+
+Task<> DamageMonitor::stop() {
+  is_stopped_ = true;
+  if (pending_reports_.empty() && running_update_count_ == 0) {
+    tasks_.cancel_all();
+  }
+  return tasks_.join();
+}
+
+void DamageMonitor::start_worker() {
+  if (tasks_.get_task_count() == 0 && !is_stopped_) {
+    worker_start_time_ = volume_.get_loop().get_time();
+    tasks_.spawn(run_worker());
+  }
+}
+
+Task<> DamageMonitor::run_worker() {
+  while (!pending_reports_.empty() || is_refresh_requested_) {
+    Result<> result;
+    if (pending_reports_.empty()) {
+      is_refresh_requested_ = false;
+      result = co_await recheck_entries(/*skips_unchanged=*/true);
+    } else {
+      result = co_await record_damage(pending_reports_.front());
+      pending_reports_.pop_front();
+    }
+    if (!result) {
+      log_warning("cannot update the list of damaged files: {}", result.error().to_string());
+    }
+  }
+  worker_finished_.notify_all();
+}
+
+// A fenced node can read blocks that have a new owner, but it cannot store an entry.
+Task<Result<>> DamageMonitor::record_damage(DamageReport report) {
+  DamageEntry entry{
+      .inode = {report.inode, report.inode == 0 ? static_cast<uint32_t>(report.key) : 0},
+      .parent = report.parent,
+      .first_key = report.key,
+      .last_key = report.key,
+      .detection_time = volume_.get_timestamp(),
+      .cause = report.cause.to_string()};
+  count_probe("fs.damage_recorded");
+  if (report.inode != 0) {
+    co_await describe_inode(entry);
+  }
+  const Result<> result =
+      co_await update_entries([&](DamageList& entries) { add_entry(entries, entry); });
+  if (result || result.error().code != kErrorFenced) {
+    log_entry(entry);
+  }
+  co_return result;
+}
+
+Task<> DamageMonitor::describe_inode(DamageEntry& entry) {
+  if (const Result<InodeId> id = co_await services_.inodes.identify_inode(entry.inode.number)) {
+    if (const Result<LockedInode> inode =
+            co_await services_.inodes.lock(*id, LockMode::kProtectedRead)) {
+      const InodeFields& fields = (*inode)->get_fields();
+      entry.inode = *id;
+      entry.version = (*inode)->get_version();
+      entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
+    }
+  }
+  if (Result<std::string> path = co_await find_path(services_, entry.parent, entry.inode.number)) {
+    entry.path = std::move(*path);
+  }
+}
+
+Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
+  if (volume_.has_format_2()) {
+    const Bytes content = CO_TRY(co_await system_files_.read_file(SystemFile::kDamageList));
+    entries_ = CO_TRY(decode_damage_list(content));
+  }
+  const DamageList old_entries = entries_;
+  if (!old_entries.empty()) {
+    CO_TRY(co_await volume_.log.checkpoint());
+  }
+  for (auto old_entry = old_entries.begin(); old_entry != old_entries.end() && !is_stopped_;
+       ++old_entry) {
+    DamageEntry entry = *old_entry;
+    const bool is_damaged = CO_TRY(co_await is_still_damaged(entry, skips_unchanged));
+    if (is_damaged && entry == *old_entry) {
+      continue;
+    }
+    reported_inodes_.erase(entry.inode.number);
+    CO_TRY(co_await update_entries([&](DamageList& entries) {
+      if (is_damaged) {
+        std::ranges::replace(entries, *old_entry, entry);
+      } else {
+        std::erase(entries, *old_entry);
+      }
+    }));
+  }
+  co_return {};
+}
+
+// The home of an inode can be older than the version in which a node has found the damage.
+Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skips_unchanged) {
+  const RecordNumber number = entry.inode.number;
+  if (number == 0) {
+    co_return skips_unchanged;  // Only a scrub examines it.
+  }
+  const Result<Metadata> record = co_await read_home_record(volume_, number);
+  if (!record || entry.version == 0) {
+    Result<BucketEntry> name = BucketEntry{.inode = kRootInode};
+    if (number != kRootInode.number) {
+      name = co_await find_entry_of_inode(services_, entry.parent, number);
+    }
+    if (!name) {
+      co_return is_damage(name.error());
+    }
+    co_return !co_await check_listed_inode(volume_, name->inode);
+  }
+  if (record->version < entry.version || (record->version == entry.version && skips_unchanged)) {
+    co_return true;
+  }
+  for (const uint64_t key : {entry.first_key, entry.last_key}) {
+    const PartCheck check = CO_TRY(co_await check_inode_part(volume_, {number, key}));
+    if (check.damage && check.fields && check.fields->generation == entry.inode.generation) {
+      co_await describe_inode(entry);
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<Result<>> DamageMonitor::update_entries(std::function<void(DamageList&)> modify_entries) {
+  if (!volume_.has_format_2()) {
+    modify_entries(entries_);
+    co_return {};
+  }
+  ++running_update_count_;
+  const ScopeExit end_update([this] { --running_update_count_; });
+  co_return co_await system_files_.update_file(SystemFile::kDamageList,
+                                               [&](ByteSpan content) -> Result<Bytes> {
+                                                 entries_ = TRY(decode_damage_list(content));
+                                                 modify_entries(entries_);
+                                                 return encode_damage_list(entries_);
+                                               });
+}
+
+}  // namespace rollfs

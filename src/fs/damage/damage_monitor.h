@@ -1,0 +1,57 @@
+// Names damaged files in the log, and keeps the list of them that all nodes show.
+#pragma once
+
+#include "format/damage_list.h"
+#include "fs/operations/entry_operations.h"
+#include "fs/system/system_files.h"
+
+namespace rollfs {
+
+// In disk format 1, the list has only the findings of this incarnation.
+class DamageMonitor {
+ public:
+  // Receives the reports of Volume::report_damage().
+  DamageMonitor(const NamespaceServices& services, SystemFiles& system_files);
+
+  // Returns the list as of the last call that has used it.
+  [[nodiscard]] const DamageList& get_entries() const { return entries_; }
+  // Has the pending reports and those of other nodes added, and the entries of removed and
+  // overwritten files dropped. Returns when that is done, or once that work has taken `timeout`.
+  // May be cancelled.
+  Task<> refresh_entries(Duration timeout);
+
+  // The caller of these two holds no lock.
+  Task<Result<>> record_damage(DamageReport report);
+  // Drops the entries whose damage is gone, also if their inode is unchanged.
+  Task<Result<>> recheck_all_entries() { return recheck_entries(/*skips_unchanged=*/false); }
+
+  // Ends the background work.
+  Task<> stop();
+
+ private:
+  static constexpr Duration kReportInterval = 10s;
+
+  void accept_report(DamageReport report);
+  void start_worker();
+  Task<> run_worker();
+  // Sets the identity, the version and the path of `entry`, where they can be read.
+  Task<> describe_inode(DamageEntry& entry);
+  Task<Result<>> recheck_entries(bool skips_unchanged);
+  Task<Result<bool>> is_still_damaged(DamageEntry& entry, bool skips_unchanged);
+  Task<Result<>> update_entries(std::function<void(DamageList&)> modify_entries);
+
+  const NamespaceServices& services_;
+  Volume& volume_;
+  SystemFiles& system_files_;
+  DamageList entries_;
+  std::deque<DamageReport> pending_reports_;
+  ExpiringSet reported_inodes_{volume_.get_loop(), kReportInterval};
+  TimePoint worker_start_time_;
+  size_t running_update_count_ = 0;
+  bool is_refresh_requested_ = false;
+  bool is_stopped_ = false;
+  WaitQueue worker_finished_;
+  TaskScope tasks_{volume_.get_loop()};
+};
+
+}  // namespace rollfs

@@ -1,0 +1,21 @@
+// What the code that meets damage tells the DamageMonitor.
+#pragma once
+
+#include "base/result.h"
+#include "format/file_types.h"
+
+namespace rollfs {
+
+struct DamageReport {
+  RecordNumber inode = 0;  // 0 for a structure outside the files, which `key` then identifies.
+  Error cause;
+  uint64_t key = 0;         // The file block or hash key at which the failed read began.
+  RecordNumber parent = 0;  // A directory that lists the inode, if the caller knows one.
+};
+
+// True for a failed verification and for an unreadable sector.
+inline bool is_damage(const Error& error) {
+  return error.code == kErrorCorrupt || error.code == EIO;
+}
+
+}  // namespace rollfs
