@@ -3,6 +3,7 @@
 #include "fs/forwarding/write_forwarder.h"
 #include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
+#include "fs/operations/interrupted_calls.h"
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
@@ -264,6 +265,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void finish_restoration() override { files_.get_journal().erase_inherited_files(); }
 
+  Task<Result<>> resolve_receipt(ChangeReceipt& receipt) override {
+    return interrupted_calls_.resolve_receipt(receipt);
+  }
+
   Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
     LockGuard guard =
         CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
@@ -324,6 +329,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
+    if (is_applied(changes.receipt)) {
+      return get_attributes(id);
+    }
     return scratch_.confirm_name_before(
         id, [=, this] { return attributes_.set_attributes(id, changes); });
   }
@@ -337,10 +345,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override {
+    if (is_applied(change.receipt)) {
+      return Result<>();
+    }
     return xattrs_.change_xattr(id, std::move(change));
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
+    if (is_applied(file.receipt)) {
+      return interrupted_calls_.finish_creation(file.receipt->inode, file);
+    }
     budget_.record_operation();
     return create_file(services_, parent, name, std::move(file));
   }
@@ -349,27 +363,40 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return create_unnamed_file(services_, parent, std::move(file));
   }
 
-  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
-                           NameCheck check) override {
-    return link_file(services_, id, parent, name, std::move(check));
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check,
+                           ChangeReceipt* receipt) override {
+    if (is_applied(receipt)) {
+      return interrupted_calls_.finish_link(receipt->inode);
+    }
+    return link_file(services_, id, parent, name, std::move(check), receipt);
   }
 
-  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check) override {
+  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,
+                        ChangeReceipt* receipt) override {
+    if (is_applied(receipt)) {
+      return Result<>();
+    }
     prefetcher_.record_unlink(parent.number);
-    return unlink_file(services_, parent, name, check);
+    return unlink_file(services_, parent, name, check, receipt);
   }
 
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check,
-                                  ExpectedInodes expected) override {
-    return remove_empty_directory(services_, {parent, name, check, std::move(expected)});
+                                  ExpectedInodes expected, ChangeReceipt* receipt) override {
+    if (is_applied(receipt)) {
+      return Result<>();
+    }
+    return remove_empty_directory(services_, {parent, name, check, std::move(expected)}, receipt);
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode, RenameChecks checks,
-                        RenameExpectations expected) override {
+                        RenameExpectations expected, ChangeReceipt* receipt) override {
+    if (is_applied(receipt)) {
+      return Result<>();
+    }
     return rename_entry(
         services_, {source_parent, source_name, checks.source, std::move(expected.source)},
-        {target_parent, target_name, checks.target, std::move(expected.target)}, mode);
+        {target_parent, target_name, checks.target, std::move(expected.target)}, mode, receipt);
   }
 
   Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
@@ -389,6 +416,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override {
+    if (is_applied(options.receipt)) {
+      return options.end_check == EndCheck::kNonBlocking ? make_error(kErrorNotAtEnd) : Result<>();
+    }
     budget_.record_operation();
     return and_then(resolver_.check_name(id, options.directory, options.name), [=, this] {
       return scratch_.confirm_name_before(
@@ -406,6 +436,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> change_range(InodeId id, RangeChange change) override {
+    if (is_applied(change.receipt)) {
+      return Result<>();
+    }
     return scratch_.confirm_name_before(id, [=, this] { return files_.change_range(id, change); });
   }
 
@@ -522,6 +555,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;
+  InterruptedCalls interrupted_calls_{services_, attributes_, forwarder_};
 };
 
 }  // namespace

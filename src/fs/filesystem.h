@@ -13,6 +13,7 @@
 #include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
+#include "fs/change_receipt.h"
 #include "fs/end_check.h"
 #include "fs/permissions.h"
 #include "runtime/task.h"
@@ -47,6 +48,7 @@ struct Entry {
   // may for a non-directory that it has created.
   bool is_name_cacheable = false;
   bool was_created = false;
+  bool may_be_renamed = false;  // It was created before a rejoin, so its name is not cacheable.
 };
 
 struct NewFile {
@@ -59,6 +61,7 @@ struct NewFile {
   uint32_t umask = 0;                 // A default ACL of the parent overrides it.
   bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
   NameCheck check_name;
+  ChangeReceipt* receipt = nullptr;
 };
 
 // The process on whose behalf a file changes. It is asked only about a file with the set-user-ID or
@@ -96,6 +99,7 @@ struct AttributeChanges {
   Caller* caller = nullptr;
   OwnerCheck check_owner;
   std::function<Result<>(const AccessRules&)> check_access;  // Called under the same lock, if set.
+  ChangeReceipt* receipt = nullptr;
 };
 
 struct XattrChange {
@@ -106,6 +110,7 @@ struct XattrChange {
   bool must_not_exist = false;
   bool clears_set_group_id = false;  // Applies only when the access ACL is set.
   OwnerCheck check_owner;
+  ChangeReceipt* receipt = nullptr;
 };
 
 struct WriteOptions {
@@ -124,6 +129,7 @@ struct WriteOptions {
   // If not null, set to true before the write is sent to another node. Such a write can take effect
   // after its call is cancelled.
   bool* was_forwarded = nullptr;
+  ChangeReceipt* receipt = nullptr;
 };
 
 // Consecutive dirty pages of a mapping.
@@ -146,6 +152,7 @@ struct RangeChange {
   bool zeroes_data = false;   // Also frees the blocks within the range, unless it allocates space.
   bool extends_file = false;  // Raises the size to the end of the range.
   Caller* caller = nullptr;   // As in AttributeChanges.
+  ChangeReceipt* receipt = nullptr;
 };
 
 enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
@@ -301,6 +308,9 @@ class Filesystem {
   virtual Task<Result<>> add_reference(InodeId id) = 0;
   // Follows the last add_reference() of a rejoin. Drops the cached data of the other files.
   virtual void finish_restoration() {}
+  // Precedes the repetition of a change whose incarnation has ended, with the same arguments and
+  // receipt. The change then takes effect exactly once. Fails if its outcome is no longer recorded.
+  virtual Task<Result<>> resolve_receipt(ChangeReceipt& /*receipt*/) { return make_error(EIO); }
   // Protects `id` between the attempts of add_reference(). Needs no reference and no disk.
   virtual Task<Result<ReclaimBlocker>> block_reclaim(InodeId /*id*/) { co_return nullptr; }
   virtual void drop_references(InodeId id, uint64_t count) = 0;
@@ -347,14 +357,17 @@ class Filesystem {
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
   virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
   virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
-                                   NameCheck check = {}) = 0;
-  virtual Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {}) = 0;
+                                   NameCheck check = {}, ChangeReceipt* receipt = nullptr) = 0;
+  virtual Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {},
+                                ChangeReceipt* receipt = nullptr) = 0;
   virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name,
-                                          NameCheck check = {}, ExpectedInodes expected = {}) = 0;
+                                          NameCheck check = {}, ExpectedInodes expected = {},
+                                          ChangeReceipt* receipt = nullptr) = 0;
   virtual Task<Result<>> rename(InodeId source_parent, std::string_view source_name,
                                 InodeId target_parent, std::string_view target_name,
                                 RenameMode mode, RenameChecks checks = {},
-                                RenameExpectations expected = {}) = 0;
+                                RenameExpectations expected = {},
+                                ChangeReceipt* receipt = nullptr) = 0;
   // While the result exists, no other node renames or removes a subdirectory of `parents`.
   // Local calls continue.
   virtual Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> /*parents*/) {

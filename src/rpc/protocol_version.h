@@ -31,6 +31,8 @@ inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
 inline constexpr ProtocolFeature kFormat2Feature{kProtocol13};
 // View::quarantine, its membership messages, and view records in both copies.
 inline constexpr ProtocolFeature kQuarantineFeature{kProtocol13};
+// A rejoined node can ask the server whether it has applied a forwarded write.
+inline constexpr ProtocolFeature kWriteQueryFeature{kProtocol13};
 // Permission updates and holder queries on Channel::kOpenFile.
 inline constexpr ProtocolFeature kPermissionUpdateFeature{kProtocol13};
 

@@ -136,7 +136,7 @@ Task<Result<Entry>> MemoryFilesystem::create_temporary_file(InodeId parent, NewF
 }
 
 Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::string_view name,
-                                           NameCheck check) {
+                                           NameCheck check, ChangeReceipt* /*receipt*/) {
   co_await begin_call("link");
   CO_TRY(check_name(check, parent, {}));
   if (!get_referenced_file(parent).entries.emplace(name, id).second) {
@@ -146,7 +146,8 @@ Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::stri
   co_return make_entry(files_.at(id));
 }
 
-Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, NameCheck check) {
+Task<Result<>> MemoryFilesystem::unlink(InodeId parent, std::string_view name, NameCheck check,
+                                        ChangeReceipt* /*receipt*/) {
   return remove_name(parent, name, check, {});
 }
 
@@ -168,14 +169,15 @@ Task<Result<>> MemoryFilesystem::remove_name(InodeId parent, std::string_view na
 }
 
 Task<Result<>> MemoryFilesystem::remove_directory(InodeId parent, std::string_view name,
-                                                  NameCheck check, ExpectedInodes expected) {
+                                                  NameCheck check, ExpectedInodes expected,
+                                                  ChangeReceipt* /*receipt*/) {
   return remove_name(parent, name, check, std::move(expected));
 }
 
 Task<Result<>> MemoryFilesystem::rename(InodeId source_parent, std::string_view source_name,
                                         InodeId target_parent, std::string_view target_name,
                                         RenameMode mode, RenameChecks checks,
-                                        RenameExpectations expected) {
+                                        RenameExpectations expected, ChangeReceipt* /*receipt*/) {
   co_await begin_call("rename");
   auto& sources = get_referenced_file(source_parent).entries;
   auto& targets = get_referenced_file(target_parent).entries;

@@ -38,14 +38,16 @@ class MemoryFilesystem final : public Filesystem {
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
-  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
-                           NameCheck check) override;
-  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check) override;
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check,
+                           ChangeReceipt* receipt = nullptr) override;
+  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,
+                        ChangeReceipt* receipt = nullptr) override;
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check,
-                                  ExpectedInodes expected) override;
+                                  ExpectedInodes expected,
+                                  ChangeReceipt* receipt = nullptr) override;
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode, RenameChecks checks,
-                        RenameExpectations expected) override;
+                        RenameExpectations expected, ChangeReceipt* receipt = nullptr) override;
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;

@@ -17,6 +17,12 @@ void record_call(std::vector<InodeId>& calls, InodeId id) {
   }
 }
 
+template <typename Arguments>
+Arguments add_receipt(Arguments arguments, ChangeReceipt* receipt) {
+  arguments.receipt = receipt;
+  return arguments;
+}
+
 Task<Result<Entry>> reference_inode(InodeId id, Filesystem& filesystem) {
   CO_TRY(co_await filesystem.add_reference(id));
   co_return Entry{.attributes = {.id = id}};
@@ -117,6 +123,12 @@ std::vector<RecordNumber> SimulatedMount::list_references() const {
   for (const auto& [id, reference] : references_) {
     if (!reference.is_freed) {
       numbers.push_back(id.number);
+    }
+  }
+  for (const auto& [number, call] : calls_) {
+    if (may_have_effect(call->receipt)) {
+      numbers.push_back(call->receipt->inode.number);
+      numbers.push_back(call->receipt->forwarded_write.receipt_file.number);
     }
   }
   return numbers;
@@ -341,6 +353,7 @@ Task<Result<T>> SimulatedMount::forward_call(CallDescription description, Operat
   call->arrival_time = loop_.get_time();
   call->detach_count = detach_count_;
   call->is_repeatable = !description.change;
+  call->receipt = description.receipt.get();
   call->description = std::move(description);
   for (const InodeId id : call->description.inodes) {
     if (id != kRootInode) {
@@ -362,22 +375,32 @@ Task<Result<T>> SimulatedMount::forward_call(CallDescription description, Operat
 
 template <typename T>
 Task<Result<T>> SimulatedMount::forward_change(KernelCacheModel::Change change,
-                                               Operation<T> operation) {
-  CallDescription description{.inodes = change.inodes, .change = change};
+                                               ChangeOperation<T> operation) {
+  CallDescription description{
+      .inodes = change.inodes, .change = change, .receipt = std::make_shared<ChangeReceipt>()};
+  Operation<T> bound_operation = [operation = std::move(operation),
+                                  receipt = description.receipt](Filesystem& filesystem) {
+    return operation(filesystem, receipt.get());
+  };
   for (const KernelCacheModel::Name& name : change.names) {
     description.inodes.push_back(name.first);
     description.name = name;
   }
-  return forward_call<T>(std::move(description), std::move(operation));
+  return forward_call<T>(std::move(description), std::move(bound_operation));
 }
 
 Task<> SimulatedMount::execute_request(ScheduledRequest& request) {
   Call& call = static_cast<Call&>(request);  // NOLINT(*-static-cast-downcast)
   call.start_time = loop_.get_time();
   call.detach_count = detach_count_;
+  if (may_have_effect(call.receipt) && !co_await filesystem_->resolve_receipt(*call.receipt)) {
+    co_await scheduler_.confirm_lease();
+    call.fail(kErrorInterrupted);
+    co_return;
+  }
   for (const InodeId id : call.description.inodes) {
     if (const int error_code = get_reference_error(id); error_code != 0) {
-      call.fail(error_code);
+      call.fail(is_applied(call.receipt) ? kErrorInterrupted : error_code);
       co_return;
     }
   }
@@ -469,9 +492,10 @@ Task<Result<Attributes>> SimulatedMount::get_attributes(InodeId id) {
 }
 
 Task<Result<Attributes>> SimulatedMount::set_attributes(InodeId id, AttributeChanges changes) {
-  return forward_change<Attributes>({.inodes = {id}}, [id, changes](Filesystem& filesystem) {
-    return filesystem.set_attributes(id, changes);
-  });
+  return forward_change<Attributes>(
+      {.inodes = {id}}, [id, changes](Filesystem& filesystem, ChangeReceipt* receipt) {
+        return filesystem.set_attributes(id, add_receipt(changes, receipt));
+      });
 }
 
 Task<Result<Xattrs>> SimulatedMount::read_xattrs(InodeId id) {
@@ -485,64 +509,71 @@ Task<Result<AccessRules>> SimulatedMount::read_access_rules(InodeId id) {
 }
 
 Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
-  return forward_change<void>({.inodes = {id}},
-                              [id, change = std::move(change)](Filesystem& filesystem) {
-                                return filesystem.change_xattr(id, change);
-                              });
+  return forward_change<void>(
+      {.inodes = {id}},
+      [id, change = std::move(change)](Filesystem& filesystem, ChangeReceipt* receipt) {
+        return filesystem.change_xattr(id, add_receipt(change, receipt));
+      });
 }
 
 Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name, NewFile file) {
-  return forward_change<Entry>(
-      {.names = {{parent, std::string(name)}}},
-      [parent, name = std::string(name), file = std::move(file)](Filesystem& filesystem) {
-        return filesystem.create(parent, name, file);
-      });
-}
-
-Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {
-  return forward_change<Entry>({.inodes = {parent}},
-                               [parent, file = std::move(file)](Filesystem& filesystem) {
-                                 return filesystem.create_temporary_file(parent, file);
+  return forward_change<Entry>({.names = {{parent, std::string(name)}}},
+                               [parent, name = std::string(name), file = std::move(file)](
+                                   Filesystem& filesystem, ChangeReceipt* receipt) {
+                                 return filesystem.create(parent, name, add_receipt(file, receipt));
                                });
 }
 
-Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name,
-                                         NameCheck check) {
+Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {
   return forward_change<Entry>(
-      {.inodes = {id}, .names = {{parent, std::string(name)}}},
-      [id, parent, name = std::string(name), check](Filesystem& filesystem) {
-        return filesystem.link(id, parent, name, check);
+      {.inodes = {parent}},
+      [parent, file = std::move(file)](Filesystem& filesystem, ChangeReceipt* /*receipt*/) {
+        return filesystem.create_temporary_file(parent, file);
       });
 }
 
-Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, NameCheck check) {
-  return forward_change<void>({.names = {{parent, std::string(name)}}},
-                              [parent, name = std::string(name), check](Filesystem& filesystem) {
-                                return filesystem.unlink(parent, name, check);
-                              });
+Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name,
+                                         NameCheck check, ChangeReceipt* /*receipt*/) {
+  return forward_change<Entry>({.inodes = {id}, .names = {{parent, std::string(name)}}},
+                               [id, parent, name = std::string(name), check](
+                                   Filesystem& filesystem, ChangeReceipt* receipt) {
+                                 return filesystem.link(id, parent, name, check, receipt);
+                               });
+}
+
+Task<Result<>> SimulatedMount::unlink(InodeId parent, std::string_view name, NameCheck check,
+                                      ChangeReceipt* /*receipt*/) {
+  return forward_change<void>(
+      {.names = {{parent, std::string(name)}}},
+      [parent, name = std::string(name), check](Filesystem& filesystem, ChangeReceipt* receipt) {
+        return filesystem.unlink(parent, name, check, receipt);
+      });
 }
 
 Task<Result<>> SimulatedMount::remove_directory(InodeId parent, std::string_view name,
-                                                NameCheck check, ExpectedInodes expected) {
-  return forward_change<void>(
-      {.names = {{parent, std::string(name)}}},
-      [parent, name = std::string(name), check, expected](Filesystem& filesystem) {
-        return filesystem.remove_directory(parent, name, check, expected);
-      });
+                                                NameCheck check, ExpectedInodes expected,
+                                                ChangeReceipt* /*receipt*/) {
+  return forward_change<void>({.names = {{parent, std::string(name)}}},
+                              [parent, name = std::string(name), check, expected](
+                                  Filesystem& filesystem, ChangeReceipt* receipt) {
+                                return filesystem.remove_directory(parent, name, check, expected,
+                                                                   receipt);
+                              });
 }
 
 Task<Result<>> SimulatedMount::rename(InodeId source_parent, std::string_view source_name,
                                       InodeId target_parent, std::string_view target_name,
                                       RenameMode mode, RenameChecks checks,
-                                      RenameExpectations expected) {
-  return forward_change<void>(
-      {.names = {{source_parent, std::string(source_name)},
-                 {target_parent, std::string(target_name)}}},
-      [source_parent, source_name = std::string(source_name), target_parent,
-       target_name = std::string(target_name), mode, checks, expected](Filesystem& filesystem) {
-        return filesystem.rename(source_parent, source_name, target_parent, target_name, mode,
-                                 checks, expected);
-      });
+                                      RenameExpectations expected, ChangeReceipt* /*receipt*/) {
+  return forward_change<void>({.names = {{source_parent, std::string(source_name)},
+                                         {target_parent, std::string(target_name)}}},
+                              [source_parent, source_name = std::string(source_name), target_parent,
+                               target_name = std::string(target_name), mode, checks,
+                               expected](Filesystem& filesystem, ChangeReceipt* receipt) {
+                                return filesystem.rename(source_parent, source_name, target_parent,
+                                                         target_name, mode, checks, expected,
+                                                         receipt);
+                              });
 }
 
 Task<Result<std::vector<DirectoryEntry>>> SimulatedMount::read_directory(InodeId id,
@@ -562,10 +593,11 @@ Task<Result<BufferList>> SimulatedMount::read(InodeId id, uint64_t offset, size_
 
 Task<Result<>> SimulatedMount::write(InodeId id, uint64_t offset, ByteSpan data,
                                      WriteOptions options) {
-  return forward_change<void>({.inodes = {id}}, [id, offset, data = Buffer::copy_from(data),
-                                                 options](Filesystem& filesystem) {
-    return filesystem.write(id, offset, data.get_span(), options);
-  });
+  return forward_change<void>(
+      {.inodes = {id}}, [id, offset, data = Buffer::copy_from(data), options](
+                            Filesystem& filesystem, ChangeReceipt* receipt) {
+        return filesystem.write(id, offset, data.get_span(), add_receipt(options, receipt));
+      });
 }
 
 Task<Result<>> SimulatedMount::open_descriptor(InodeId id, DescriptorMode mode) {
@@ -581,14 +613,16 @@ Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTar
 }
 
 Task<Result<>> SimulatedMount::change_range(InodeId id, RangeChange change) {
-  return forward_change<void>({.inodes = {id}}, [id, change](Filesystem& filesystem) {
-    return filesystem.change_range(id, change);
-  });
+  return forward_change<void>({.inodes = {id}},
+                              [id, change](Filesystem& filesystem, ChangeReceipt* receipt) {
+                                return filesystem.change_range(id, add_receipt(change, receipt));
+                              });
 }
 
 Task<Result<>> SimulatedMount::synchronize(InodeId id) {
-  return forward_change<void>({.inodes = {id}},
-                              [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
+  // Is not repeated, because this mount does not record the changes that `writeback` has lost.
+  return forward_call<void>({.inodes = {id}, .change = {{.inodes = {id}}}},
+                            [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
 }
 
 Task<Result<SpaceUsage>> SimulatedMount::get_space_usage() {

@@ -12,7 +12,7 @@
 
 namespace rollfs {
 
-// The incarnation ended during the call, which may or may not have taken effect.
+// The incarnation ended during the call, and no record shows whether it has taken effect.
 inline constexpr int kErrorInterrupted = ECONNABORTED;
 
 struct KernelCacheCalls {
@@ -123,14 +123,17 @@ class SimulatedMount : public MountFrontend,
   Task<Result<>> change_xattr(InodeId id, XattrChange change) override;
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
-  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
-                           NameCheck check = {}) override;
-  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {}) override;
+  Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check = {},
+                           ChangeReceipt* receipt = nullptr) override;
+  Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {},
+                        ChangeReceipt* receipt = nullptr) override;
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check = {},
-                                  ExpectedInodes expected = {}) override;
+                                  ExpectedInodes expected = {},
+                                  ChangeReceipt* receipt = nullptr) override;
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode, RenameChecks checks = {},
-                        RenameExpectations expected = {}) override;
+                        RenameExpectations expected = {},
+                        ChangeReceipt* receipt = nullptr) override;
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override;
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override;
@@ -151,11 +154,14 @@ class SimulatedMount : public MountFrontend,
   // Owns the arguments of the call.
   template <typename T>
   using Operation = std::function<Task<Result<T>>(Filesystem&)>;
+  template <typename T>
+  using ChangeOperation = std::function<Task<Result<T>>(Filesystem&, ChangeReceipt*)>;
 
   struct CallDescription {
     std::vector<InodeId> inodes;
     std::optional<KernelCacheModel::Change> change;  // Without one, the call is repeatable.
     std::optional<KernelCacheModel::Name> name;      // Of the resulting entry.
+    std::shared_ptr<ChangeReceipt> receipt;
   };
 
   class Call;
@@ -165,7 +171,7 @@ class SimulatedMount : public MountFrontend,
   template <typename T>
   Task<Result<T>> forward_call(CallDescription description, Operation<T> operation);
   template <typename T>
-  Task<Result<T>> forward_change(KernelCacheModel::Change change, Operation<T> operation);
+  Task<Result<T>> forward_change(KernelCacheModel::Change change, ChangeOperation<T> operation);
   Task<Result<Entry>> lookup_name(KernelCacheModel::Name name);
   void store_entry(const Call& call, const Result<Entry>& entry,
                    KernelCacheModel::Lifetime lifetime);

@@ -15,6 +15,7 @@ enum class ForwardingMessageType : uint8_t {
 constexpr uint8_t kAppendFlag = 1;
 constexpr uint8_t kClearPrivilegesFlag = 2;
 constexpr uint8_t kDeferSizeFlag = 4;
+constexpr uint8_t kQueryFlag = 8;
 
 struct EncodedInodeId {
   Le64 number;  // 0 for none.
@@ -93,13 +94,16 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
                        .offset = encoded.offset,
                        .is_append = (encoded.flags & kAppendFlag) != 0,
                        .clears_privileges = (encoded.flags & kClearPrivilegesFlag) != 0,
-                       .defers_size = (encoded.flags & kDeferSizeFlag) != 0};
-  const int known_flags = kAppendFlag | kClearPrivilegesFlag | kDeferSizeFlag;
+                       .defers_size = (encoded.flags & kDeferSizeFlag) != 0,
+                       .is_query = (encoded.flags & kQueryFlag) != 0};
+  const int known_flags = kAppendFlag | kClearPrivilegesFlag | kDeferSizeFlag |
+                          (has_feature(get_version(header), kWriteQueryFeature) ? kQueryFlag : 0);
   for (uint32_t count = encoded.acknowledged_count; count > 0 && !reader.has_failed(); --count) {
     request.acknowledged_ids.push_back(reader.read<Le64>());
   }
   const ByteSpan data = reader.get_remaining();
-  if (data.empty() || data.size() > kMaxForwardedSize || (encoded.flags & ~known_flags) != 0) {
+  if (data.empty() != request.is_query || data.size() > kMaxForwardedSize ||
+      (encoded.flags & ~known_flags) != 0) {
     return make_error(EPROTO, "invalid write request with flags {:#x} and {} bytes of data",
                       encoded.flags, data.size());
   }
@@ -156,7 +160,8 @@ Bytes encode_forwarding_message(ProtocolVersion version, const WriteRequest& req
                                request.receipt_file, request.deadline);
   const auto flags = static_cast<uint8_t>((request.is_append ? kAppendFlag : 0) |
                                           (request.clears_privileges ? kClearPrivilegesFlag : 0) |
-                                          (request.defers_size ? kDeferSizeFlag : 0));
+                                          (request.defers_size ? kDeferSizeFlag : 0) |
+                                          (request.is_query ? kQueryFlag : 0));
   append_packed(output,
                 EncodedWriteRequest{{request.file.number, request.file.generation},
                                     request.offset,

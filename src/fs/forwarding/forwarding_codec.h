@@ -33,6 +33,9 @@ struct WriteRequest {
   Bytes data;                                    // From 1 to kMaxForwardedSize bytes.
   // No call on the sender can observe the size of the file until the reply.
   bool defers_size = false;
+  // Has no data, and asks whether the request `id` was applied after the time `deadline`. The
+  // outcome kRefused means that the server does not know.
+  bool is_query = false;
 
   bool operator==(const WriteRequest&) const = default;
 };

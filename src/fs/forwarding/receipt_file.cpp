@@ -12,14 +12,17 @@ Task<Result<std::shared_ptr<ReceiptFile>>> ReceiptFile::create_file(
     const NamespaceServices& services) {
   const Entry entry = CO_TRY(co_await create_unnamed_file(services, kRootInode, {.mode = S_IFREG}));
   const InodeId id = entry.attributes.id;
-  co_return std::make_shared<ReceiptFile>(id, InodeReference(services.references, id));
+  auto file = std::make_shared<ReceiptFile>(id, InodeReference(services.references, id));
+  // A sender that rejoins could not tell a file that was never committed from one that was freed.
+  CO_TRY(co_await services.volume.log.commit());
+  co_return file;
 }
 
-Task<Result<bool>> ReceiptFile::has_receipt(InodeCache& inodes, InodeId file, WriteRequestId id) {
+Task<Result<std::optional<bool>>> ReceiptFile::has_receipt(InodeCache& inodes, InodeId file,
+                                                           WriteRequestId id) {
   Result<LockedInode> locked = co_await inodes.lock(file, LockMode::kProtectedRead);
-  // The server had closed the file before the request, or never committed its creation.
   if (!locked && locked.error().code == ESTALE) {
-    co_return false;
+    co_return std::nullopt;
   }
   const LockedInode inode = CO_TRY(std::move(locked));
   CO_TRY(co_await inode->xattrs.load());

@@ -17,8 +17,9 @@ class ReceiptFile {
   static constexpr size_t kCapacity = 500;
 
   static Task<Result<std::shared_ptr<ReceiptFile>>> create_file(const NamespaceServices& services);
-  // For a sender whose server is no longer a member and has been replayed.
-  static Task<Result<bool>> has_receipt(InodeCache& inodes, InodeId file, WriteRequestId id);
+  // For a request that can no longer be applied. Returns nothing if `file` does not exist.
+  static Task<Result<std::optional<bool>>> has_receipt(InodeCache& inodes, InodeId file,
+                                                       WriteRequestId id);
 
   ReceiptFile(InodeId id, InodeReference reference) : id_(id), reference_(std::move(reference)) {}
 

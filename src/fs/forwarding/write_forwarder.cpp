@@ -40,6 +40,13 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
+  if (options.receipt != nullptr && options.receipt->private_write_end != 0) {
+    count_probe("fs.private_write_repeated");
+    WriteOptions positional = options;
+    positional.is_append = false;
+    positional.end_check = EndCheck::kNone;
+    return files_.write(id, options.receipt->private_write_end - data.size(), data, positional);
+  }
   // A server that writes for other nodes does so for this one too, without the check.
   if (options.end_check == EndCheck::kNonBlocking &&
       (!has_exclusive_lock(volume_, id) || server_.is_serving(id))) {
@@ -98,7 +105,11 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
     if (options.was_forwarded != nullptr) {
       *options.was_forwarded = true;
     }
-    outcome = CO_TRY(co_await attempt_request(find_server(id), request, /*is_first=*/attempt == 0));
+    outcome = CO_TRY(co_await attempt_request(find_server(id), request, /*is_first=*/attempt == 0,
+                                              options.receipt));
+    if (options.receipt != nullptr && outcome != WriteOutcome::kApplied) {
+      options.receipt->set_state(ChangeState::kNoEffect);
+    }
   }
   if (outcome == WriteOutcome::kApplied) {
     count_probe("fs.write_forwarded");
@@ -112,7 +123,7 @@ Task<Result<>> WriteForwarder::forward_write(InodeId id, uint64_t offset, ByteSp
 }
 
 Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteRequest& request,
-                                                           bool is_first) {
+                                                           bool is_first, ChangeReceipt* receipt) {
   // The guard keeps the receipt file from being freed. The server closes a file by revoking this
   // lock, so the first attempt does not ask for it again.
   request.receipt_file = servers_[server].receipt_file;
@@ -139,7 +150,23 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   // Clock rates differ by less than an eighth.
   request.deadline = state.server_time + (get_lease_expiry_() - state.reply_time) / 8 * 7;
   request.acknowledged_ids = std::exchange(state.acknowledged_ids, {});
+  const ScopeExit finish([&] { server_.set_local_receipt(request.id, nullptr); });
+  if (server == volume_.get_node_id()) {
+    server_.set_local_receipt(request.id, receipt);
+  } else if (receipt != nullptr && request.receipt_file) {
+    receipt->node = volume_.get_node_id();
+    receipt->inode = request.file;
+    receipt->forwarded_write = {server, *request.receipt_file, request.id, state.server_time};
+    receipt->set_state(ChangeState::kForwarded);
+  }
   if (const std::optional<WriteReply> reply = co_await exchange_messages(server, request)) {
+    if (reply->outcome == WriteOutcome::kApplied) {
+      if (receipt != nullptr) {
+        receipt->set_state(
+            ChangeState::kApplied);  // The acknowledgement erases the server's record.
+      }
+      servers_[server].acknowledged_ids.push_back(request.id);
+    }
     if (reply->is_contended) {
       files_.get_contention().mark_file(request.file.number);
     }
@@ -151,13 +178,36 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   if (!request.receipt_file) {
     co_return WriteOutcome::kStale;
   }
-  const bool is_applied =
-      CO_TRY(co_await ReceiptFile::has_receipt(inodes_, *request.receipt_file, request.id));
-  count_probe(is_applied ? "fs.receipt_found" : "fs.receipt_missing");
-  if (is_applied) {
+  // Under `open_guard`, a missing file was freed before the request, or never committed.
+  const bool has_receipt =
+      CO_TRY(co_await ReceiptFile::has_receipt(inodes_, *request.receipt_file, request.id)) == true;
+  count_probe(has_receipt ? "fs.receipt_found" : "fs.receipt_missing");
+  if (has_receipt) {
     CO_TRY(co_await files_.get_sizes().republish_size(request.file));
   }
-  co_return is_applied ? WriteOutcome::kApplied : WriteOutcome::kStale;
+  co_return has_receipt ? WriteOutcome::kApplied : WriteOutcome::kStale;
+}
+
+Task<Result<bool>> WriteForwarder::was_write_applied(InodeId id,
+                                                     ChangeReceipt::ForwardedWrite write) {
+  // The server holds this lock from its check of the deadline, which has passed, until its commit.
+  CO_TRY(co_await wait_for_lock(volume_, id));
+  const std::optional<bool> has_receipt =
+      CO_TRY(co_await ReceiptFile::has_receipt(inodes_, write.receipt_file, write.request_id));
+  if (has_receipt) {
+    co_return *has_receipt;
+  }
+  if (volume_.has_feature(kWriteQueryFeature)) {
+    count_probe("fs.forwarded_write_queried");
+    const WriteRequest query{
+        .id = write.request_id, .file = id, .deadline = write.server_time, .is_query = true};
+    const std::optional<WriteReply> reply = co_await exchange_messages(write.server, query);
+    if (reply && reply->outcome != WriteOutcome::kRefused) {
+      co_return reply->outcome == WriteOutcome::kApplied;
+    }
+  }
+  co_return make_error(EIO, "node {} no longer records the forwarded write {:#x}",
+                       write.server.slot, write.request_id);
 }
 
 Task<std::optional<WriteReply>> WriteForwarder::exchange_messages(NodeId server,
@@ -220,9 +270,6 @@ Result<> WriteForwarder::accept_reply(NodeId sender, const WriteReply& reply) {
   state.receipt_file = reply.receipt_file;
   state.server_time = reply.server_time;
   state.reply_time = volume_.get_loop().get_time();
-  if (reply.outcome == WriteOutcome::kApplied) {
-    state.acknowledged_ids.push_back(reply.id);
-  }
   if (const InodeId id = pending->second.file;
       reply.size && volume_.kernel_cache.get_open_counts(id).total > 0) {
     files_.get_sizes().record_size(id, *reply.size);

@@ -21,6 +21,8 @@ class WriteForwarder {
 
   // Implements Filesystem::write().
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, const WriteOptions& options);
+  // For the request of an incarnation that has been recovered.
+  Task<Result<bool>> was_write_applied(InodeId id, ChangeReceipt::ForwardedWrite write);
   void handle_view_change();
 
  private:
@@ -44,7 +46,8 @@ class WriteForwarder {
   [[nodiscard]] bool has_better_writer(InodeId id) const;
   Task<Result<>> lock_or_forward(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<>> forward_write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
-  Task<Result<WriteOutcome>> attempt_request(NodeId server, WriteRequest& request, bool is_first);
+  Task<Result<WriteOutcome>> attempt_request(NodeId server, WriteRequest& request, bool is_first,
+                                             ChangeReceipt* receipt);
   // Returns nothing if the server has left, or has been evicted and replayed, without a reply.
   Task<std::optional<WriteReply>> exchange_messages(NodeId server, const WriteRequest& request);
 

@@ -10,6 +10,8 @@ constexpr Duration kReceiptFileIdleTimeout = 3s;
 constexpr Duration kMinAppenderTimeout = 1ms;
 constexpr Duration kTimeoutPerAppender = 75us;
 constexpr size_t kMaxQueuedSize = 64 * kMiB;
+// Each incarnation of a sender leaves about one.
+constexpr size_t kMaxUnacknowledgedCount = 65'536;
 // Consecutive appends are merged into one write of at most Filesystem::kMaxTransferSize.
 constexpr size_t kMaxRunSize = Filesystem::kMaxTransferSize - kMaxForwardedSize;
 
@@ -68,8 +70,43 @@ bool WriteServer::is_current(const PendingWrite& write) const {
          volume_.view->find_member(write.sender) != nullptr;
 }
 
+WriteOutcome WriteServer::answer_query(const WriteRequest& query) const {
+  if (unacknowledged_ids_.contains(query.id)) {
+    return WriteOutcome::kApplied;
+  }
+  return query.deadline > history_start_time_ ? WriteOutcome::kStale : WriteOutcome::kRefused;
+}
+
+void WriteServer::record_applied_writes(InodeId file, std::span<const WriteRequestId> ids) {
+  if (unacknowledged_ids_.size() >= kMaxUnacknowledgedCount) {
+    unacknowledged_ids_.clear();
+    history_start_time_ = volume_.get_loop().get_time();
+  }
+  unacknowledged_ids_.insert(ids.begin(), ids.end());
+  for (const WriteRequestId id : ids) {
+    if (const auto receipt = local_receipts_.find(id); receipt != local_receipts_.end()) {
+      record_logged_change(volume_, receipt->second, file);
+    }
+  }
+}
+
+void WriteServer::set_local_receipt(WriteRequestId id, ChangeReceipt* receipt) {
+  if (receipt == nullptr) {
+    local_receipts_.erase(id);
+  } else {
+    local_receipts_[id] = receipt;
+  }
+}
+
 void WriteServer::handle_request(NodeId sender, WriteRequest request) {
   PendingWrite write{sender, std::move(request)};
+  if (write.request.is_query) {
+    send_reply(write, answer_query(write.request));
+    return;
+  }
+  for (const WriteRequestId id : write.request.acknowledged_ids) {
+    unacknowledged_ids_.erase(id);
+  }
   if (!is_accepting() || queued_size_ >= kMaxQueuedSize) {
     refuse_writes({&write, 1});
     return;
@@ -338,6 +375,7 @@ Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
       inode, first.offset, data,
       {.is_append = first.is_append, .clears_privileges = first.clears_privileges}));
   receipts.add_receipts(receipt_inode, ids);
+  record_applied_writes(inode.get_id(), ids);
   inode.forwarding_slot = previous_slot;
   co_return {};
 }

@@ -18,7 +18,7 @@ class WriteServer {
   void start() { resume_time_ = TimePoint::min(); }
   // Starts a pause that lasts until `resume_time`. Returns when is_idle() holds.
   Task<> pause_until(TimePoint resume_time);
-  // True if the server has no unanswered request and no receipt file, and so no state at all.
+  // True if the server has no unanswered request and no receipt file.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_accepting() const;
   [[nodiscard]] bool is_serving(InodeId id) const {
@@ -26,6 +26,9 @@ class WriteServer {
   }
 
   void handle_request(NodeId sender, WriteRequest request);
+  // For the pending requests of this node, whose changes are in its own log. Null removes the
+  // entry.
+  void set_local_receipt(WriteRequestId id, ChangeReceipt* receipt);
 
  private:
   struct PendingWrite {
@@ -45,6 +48,8 @@ class WriteServer {
   };
 
   [[nodiscard]] bool is_current(const PendingWrite& write) const;
+  [[nodiscard]] WriteOutcome answer_query(const WriteRequest& query) const;
+  void record_applied_writes(InodeId file, std::span<const WriteRequestId> ids);
   void send_reply(const PendingWrite& write, WriteOutcome outcome,
                   std::optional<VersionedSize> size = {});
   // Appends the senders of `writes` that need no update of the size before their reply.
@@ -70,6 +75,11 @@ class WriteServer {
   TimePoint resume_time_ = TimePoint::max();
   TimePoint last_request_time_;
   std::shared_ptr<ReceiptFile> receipts_;
+  // The writes since `history_start_time_` that no sender has acknowledged. Unlike their receipt
+  // file, these outlast any absence of the sender.
+  std::set<WriteRequestId> unacknowledged_ids_;
+  TimePoint history_start_time_ = volume_.get_loop().get_time();
+  std::map<WriteRequestId, ChangeReceipt*> local_receipts_;
   Batch awaiting_receipt_file_;
   std::map<InodeId, Batch> queues_;  // Each has a task in `file_tasks_`.
   // The batches that hold the lock of their file, and so follow every other change of it.

@@ -412,6 +412,11 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
 }
 
 void FileData::record_write(Inode& inode, uint64_t end_offset, const WriteOptions& options) {
+  if (options.receipt != nullptr && is_private(inode)) {
+    options.receipt->private_write_end = end_offset;
+  } else {
+    record_logged_change(volume_, options.receipt, inode.get_id());
+  }
   InodeFields& fields = inode.modify_fields();
   fields.size = std::max(fields.size, end_offset);
   inode.raise_data_version();

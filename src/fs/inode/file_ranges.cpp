@@ -115,6 +115,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
 
   InodeFields& fields = inode->modify_fields();
+  record_logged_change(volume_, change.receipt, id);
   fields.size = change.extends_file ? std::max(old_size, end) : old_size;
   fields.modification_time = fields.change_time = volume_.get_timestamp();
   clear_privileges_after_write(fields, change.caller);

@@ -173,6 +173,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     CO_TRY(co_await volume_.log.wait_for_capacity());
   }
 
+  record_logged_change(volume_, changes.receipt, id);
   const Timestamp now = volume_.get_timestamp();
   InodeFields& fields = inode.modify_fields();
   const Permissions old_permissions{fields.mode, fields.user_id, fields.group_id};

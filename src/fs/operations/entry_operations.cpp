@@ -229,6 +229,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
 
   InodeFields fields = make_fields(services.volume, file);
   const InodeId id{prepared.record.get_number(), fields.generation};
+  record_logged_change(services.volume, file.receipt, id);
   if (is_directory) {
     fields.index_record = prepared.index_record.get_number();
     fields.parent = parent;
@@ -330,7 +331,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 }
 
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
-                              std::string_view name, NameCheck check) {
+                              std::string_view name, NameCheck check, ChangeReceipt* receipt) {
   InodeReference reference = CO_TRY(co_await services.references.acquire(id));
   if (services.orphans.is_temporary_file(id)) {
     // Writes the cached data now, so that the bucket is not locked meanwhile.
@@ -356,6 +357,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
+  record_logged_change(services.volume, receipt, id);
   InodeFields& fields = inode->modify_fields();
   if (fields.link_count++ == 0) {
     services.orphans.cancel_reclaim(id);
@@ -370,7 +372,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 }
 
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
-                           NameCheck check) {
+                           NameCheck check, ChangeReceipt* receipt) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   const auto find_pending_inode = [&] { return services.pending_names.find(parent, hash, name); };
   LockedEntry locked{.pending_inode = find_pending_inode()};
@@ -403,8 +405,9 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
     reservation = {};
     inode = LockedInode();
     locked.unlock();
-    co_return co_await unlink_file(services, parent, name, check);
+    co_return co_await unlink_file(services, parent, name, check, receipt);
   }
+  record_logged_change(services.volume, receipt);
   services.times.record_change(locked.directory, is_scratch_file);
   if (inode) {
     services.orphans.drop_link(**inode, services.volume.get_timestamp());

@@ -44,8 +44,9 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
                                         NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
-                              std::string_view name, NameCheck check);
+                              std::string_view name, NameCheck check,
+                              ChangeReceipt* receipt = nullptr);
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
-                           NameCheck check);
+                           NameCheck check, ChangeReceipt* receipt = nullptr);
 
 }  // namespace rollfs

@@ -76,7 +76,8 @@ Result<> check_rename(const LockedName& source, const LockedName& target, Rename
 
 }  // namespace
 
-Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target) {
+Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target,
+                                      ChangeReceipt* receipt) {
   LockedName name{target.parent, target.name, /*is_removed=*/true};
   NameLockSet locks(services);
   CO_TRY(co_await locks.lock({&name, 1}));
@@ -88,6 +89,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  record_logged_change(services.volume, receipt);
   assign_name(services, name, nullptr);
   drop_old_link(services, name);
   reservation = {};
@@ -95,7 +97,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode) {
+                            ParentAndName target, RenameMode mode, ChangeReceipt* receipt) {
   std::array names = {LockedName{source.parent, source.name},
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
   const auto& [from, to] = names;
@@ -134,6 +136,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   {
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
         0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
+    record_logged_change(services.volume, receipt);
     assign_name(services, from, mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr);
     assign_name(services, to, from.inode->inode.get());
     if (to.entry && mode == RenameMode::kReplace) {

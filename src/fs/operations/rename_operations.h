@@ -12,8 +12,9 @@ struct ParentAndName {
   ExpectedInodes expected_inodes;
 };
 
-Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target);
+Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target,
+                                      ChangeReceipt* receipt);
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode);
+                            ParentAndName target, RenameMode mode, ChangeReceipt* receipt);
 
 }  // namespace rollfs

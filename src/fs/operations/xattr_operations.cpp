@@ -83,6 +83,7 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   CO_TRY(check_xattrs_size(xattrs));
   Reservation reservation = CO_TRY(co_await space_.reserve(0, priority));
 
+  record_logged_change(volume_, change.receipt, id);
   InodeFields& fields = inode->modify_fields();
   fields.mode = mode;
   fields.change_time = volume_.get_timestamp();

@@ -180,7 +180,8 @@ void RequestScheduler::reset_requests() {
     ScheduledRequest& request = *next++;
     if (request.state == RequestState::kAbandoned) {
       release_request(request);
-    } else if (request.state == RequestState::kRunning && request.is_repeatable && !is_stopped_) {
+    } else if (request.state == RequestState::kRunning &&
+               (request.is_repeatable || request.receipt != nullptr) && !is_stopped_) {
       count_probe("frontend.request_repeated");
       executor_.discard_result(request);
       request.state = RequestState::kWaiting;

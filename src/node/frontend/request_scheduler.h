@@ -26,8 +26,9 @@ enum class ChangePolicy : uint8_t {
 struct ScheduledRequest : ListHook {
   RequestState state = RequestState::kWaiting;
   TimePoint arrival_time;
-  bool is_repeatable = false;     // May be executed again if its outcome is unknown.
-  bool is_change = false;         // Subject to the ChangePolicy.
+  bool is_repeatable = false;        // Has no effect that an execution could duplicate.
+  bool is_change = false;            // Subject to the ChangePolicy.
+  ChangeReceipt* receipt = nullptr;  // With one, a change continues in the next incarnation.
   CancellationFlag cancellation;  // If set, the filesystem starts no change for the task any more.
   TimePoint abandon_time;         // Set together with `cancellation`.
 };
@@ -56,7 +57,7 @@ class RequestScheduler {
     // How long a request waits for a node that cannot serve, or while a log is damaged. Without a
     // value, it waits forever.
     std::optional<Duration> timeout;
-    int unknown_outcome_code = EIO;  // Of a change whose incarnation has ended.
+    int unknown_outcome_code = EIO;  // Of a change without a receipt whose incarnation has ended.
   };
 
   RequestScheduler(EventLoop& loop, RequestExecutor& executor, Options options)
@@ -87,8 +88,8 @@ class RequestScheduler {
   [[nodiscard]] bool has_timed_out(TimePoint arrival_time);
 
   void attach_filesystem();
-  // Cancels every task. The repeatable requests wait for the next filesystem, and the others fail.
-  // Call reset_requests() once the references are detached too.
+  // Cancels every task. The requests wait for the next filesystem, but changes without a receipt
+  // fail. Call reset_requests() once the references are detached too.
   void detach_filesystem();
   void reset_requests();
   // No request starts or times out while the scheduler is paused.
