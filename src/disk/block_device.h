@@ -42,6 +42,8 @@ class BlockDevice {
 
   [[nodiscard]] virtual uint64_t get_size() const = 0;
   [[nodiscard]] virtual uint32_t get_sector_size() const = 0;
+  // A hash of the worldwide identifier, which differs in a copy of the device. 0 if it has none.
+  [[nodiscard]] virtual uint64_t get_identity() const { return 0; }
 
   virtual Task<Result<Buffer>> read(uint64_t offset, size_t size) = 0;
   virtual Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) = 0;

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 #include "base/parse.h"
 #include "disk/multipath_reservations.h"
 #include "disk/nvme_reservations.h"
@@ -156,6 +157,23 @@ PathErrors read_path_errors(const std::filesystem::path& directory) {
     add_path_errors(directory, errors);
   }
   return errors;
+}
+
+uint64_t read_device_identity(const std::filesystem::path& directory) {
+  uint64_t identity = 0;
+  for (const char* name : {"wwid", "device/wwid"}) {  // NVMe, SCSI
+    std::string wwid;
+    std::getline(std::ifstream(directory / name), wwid);
+    for (const char character : wwid) {
+      identity = mix_bits(identity + static_cast<uint8_t>(character));
+    }
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end;
+       identity == 0 && entry != end; entry.increment(error)) {
+    identity = read_device_identity(entry->path());
+  }
+  return identity;
 }
 
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {

@@ -31,6 +31,9 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
 // Reads the error counters of the device of `directory` or, for dm-multipath, of its paths.
 PathErrors read_path_errors(const std::filesystem::path& directory);
 
+// See BlockDevice::get_identity(). A multipath map has the identity of its paths.
+uint64_t read_device_identity(const std::filesystem::path& directory);
+
 // Performs no I/O: the port looks up and opens the paths for each command.
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);
 

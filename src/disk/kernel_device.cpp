@@ -22,6 +22,7 @@ struct DeviceParts {
   SharedDescriptor read_descriptor;
   dev_t device_number = 0;
   uint32_t sector_size = 0;
+  uint64_t identity = 0;
   std::shared_ptr<ReservationPort> port;
   std::unique_ptr<BlockingWorker> worker;
   std::unique_ptr<DirectIo> io;
@@ -37,6 +38,7 @@ class KernelDevice final : public BlockDevice {
     return get_device_size(parts_.read_descriptor->get()).value_or(0);
   }
   [[nodiscard]] uint32_t get_sector_size() const override { return parts_.sector_size; }
+  [[nodiscard]] uint64_t get_identity() const override { return parts_.identity; }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     CO_TRY(check_range(offset, size, kMaxTransferSize));
@@ -321,6 +323,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_kernel_device(Reactor& reactor, 
   parts.device_number = CO_TRY(get_device_number(descriptor.get()));
   parts.sector_size = CO_TRY(get_logical_sector_size(descriptor.get()));
   parts.read_descriptor = std::make_shared<FileDescriptor>(std::move(descriptor));
+  parts.identity = read_device_identity(get_sysfs_directory(parts.device_number));
   parts.port = options.create_port(parts.device_number);
   parts.io = CO_TRY(DirectIo::create(reactor, parts.sector_size));
   co_return std::make_unique<KernelDevice>(reactor.get_environment().loop, std::move(parts),

@@ -75,6 +75,7 @@ class TcpBlockDevice final : public BlockDevice {
 
   [[nodiscard]] uint64_t get_size() const override { return small_channel_.get_description().size; }
   [[nodiscard]] uint32_t get_sector_size() const override { return description_.sector_size; }
+  [[nodiscard]] uint64_t get_identity() const override { return description_.image_id; }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override {
     Reply reply = co_await execute_command(

@@ -20,6 +20,7 @@ class SuspendableDevice final : public BlockDevice {
 
   [[nodiscard]] uint64_t get_size() const override { return device_->get_size(); }
   [[nodiscard]] uint32_t get_sector_size() const override { return device_->get_sector_size(); }
+  [[nodiscard]] uint64_t get_identity() const override { return device_->get_identity(); }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;

@@ -81,6 +81,10 @@ Task<Result<Superblock>> recover_superblock(BlockDevice& disk, RepairReport& rep
                                   backup->group_count));
     co_return backup;
   }
+  if (backup->has_format_2 && !primary->has_format_2) {
+    report.add_action("restored disk format 2 from the backup superblock");
+    co_return backup;
+  }
   co_return primary;
 }
 

@@ -362,10 +362,9 @@ class RejoiningNode final : public Node {
       DiskSession disk = CO_TRY(co_await options_.open_disk());
       const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
       CO_TRY(check_acl_support(superblock));
-      if (!has_served_) {
-        CO_TRY(co_await run_with_timeout(
-            environment_.loop, kSuperblockTimeout,
-            refuse_unreserved_copy(environment_, *disk.device, superblock)));
+      if (!has_served_ && !options_.mount.adopts_device) {
+        CO_TRY(co_await run_with_timeout(environment_.loop, kSuperblockTimeout,
+                                         refuse_copy(environment_, *disk.device, superblock)));
       }
       create_incarnation(std::move(disk), superblock);
     }
@@ -427,7 +426,19 @@ class RejoiningNode final : public Node {
       CO_TRY(check_acl_support(incarnation_->get_superblock()));
       scope.spawn(attach_frontend());
     }
+    scope.spawn_inline(record_device_identity());
     co_return co_await monitor_lease(environment_.loop, *incarnation_, lease_extended_);
+  }
+
+  // Other hosts may know the device by another identity, which must not cost each join a write.
+  Task<> record_device_identity() {
+    if (!get_status().is_coordinator) {
+      co_return;
+    }
+    if (const Result<> result = co_await incarnation_->get_disk_features().record_device_identity();
+        !result) {
+      log_warning("cannot record the identity of the device: {}", result.error().to_string());
+    }
   }
 
   Task<> attach_frontend() {

@@ -249,6 +249,17 @@ TEST_F(DeviceTopologyTest, RecognizesWholeDevices) {
               ElementsAre(DevicePath{"nvme0n1", StorageProtocol::kNvme}));
 }
 
+TEST_F(DeviceTopologyTest, IdentifiesADeviceByItsWwid) {
+  write_attribute("sda/device/wwid", "t10.LIO-ORG farm");
+  write_attribute("sdb/device/wwid", "t10.LIO-ORG copy");
+  write_attribute("nvme0n1/wwid", "eui.0025");
+  add_map("mpath-3600", {"deleted", "sda"});
+  EXPECT_NE(read_device_identity(root_ / "sda"), read_device_identity(root_ / "sdb"));
+  EXPECT_EQ(read_device_identity(root_ / "dm-0"), read_device_identity(root_ / "sda"));
+  EXPECT_NE(read_device_identity(root_ / "nvme0n1"), 0);
+  EXPECT_EQ(read_device_identity(root_ / "deleted"), 0);
+}
+
 TEST_F(DeviceTopologyTest, ListsTheRunningPathsOfAMultipathMap) {
   add_scsi_disk("sda", "running");
   add_scsi_disk("sdb", "blocked");

@@ -241,7 +241,9 @@ TEST(GrowthMessageTest, HasGoldenBytesAndRejectsOthers) {
   EXPECT_EQ(as_text(encode_growth_message(message)), golden);
   EXPECT_EQ(decode_growth_message(as_bytes(golden)), message);
   EXPECT_EQ(get_error_code(decode_growth_message(as_bytes(golden + "x"))), EPROTO);
-  EXPECT_EQ(get_error_code(decode_growth_message(as_bytes(std::string(17, '\3')))), EPROTO);
+  EXPECT_EQ(get_error_code(decode_growth_message(as_bytes(std::string(17, '\5')))), EPROTO);
+  EXPECT_EQ(encode_growth_message({.type = GrowthMessageType::kFormatQuery}).at(4), std::byte{3});
+  EXPECT_EQ(encode_growth_message({.type = GrowthMessageType::kFormatAnswer}).at(4), std::byte{4});
 }
 
 }  // namespace

@@ -129,6 +129,7 @@ Task<Result<>> RecordConverter::convert_directory(InodeId id) {
     CO_TRY(co_await convert_inodes(files, id.number));
     cursor_.current_count += files.size();
   }
+  count_probe("fs.directory_converted");
   if (!services_.references.find(id.number)) {
     for (const LockType type :
          {LockType::kPendingNames, LockType::kDirectoryIndex, LockType::kInode}) {

@@ -3,7 +3,6 @@
 #include <sodium.h>
 
 #include "disk/overlay_device.h"
-#include "membership/admission.h"
 #include "membership/lost_view.h"
 #include "membership/quarantine/redirecting_device.h"
 #include "membership/read_superblock.h"
@@ -123,10 +122,13 @@ DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk,
   return std::bind_front(open_snapshot, environment, std::move(open_disk), std::ref(identity));
 }
 
-Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,
-                                      const Superblock& superblock) {
+Task<Result<>> refuse_copy(Environment environment, BlockDevice& disk,
+                           const Superblock& superblock) {
+  const bool is_other_device = disk.get_identity() != 0 && superblock.device_identity != 0 &&
+                               disk.get_identity() != superblock.device_identity;
   // The join retries a failed read.
-  if (const auto holder = co_await disk.read_reservation(); !holder || holder->has_value()) {
+  const auto holder = co_await disk.read_reservation();
+  if (!is_other_device && (!holder || holder->has_value())) {
     co_return {};
   }
   const View view = CO_TRY(co_await read_current_view(disk, superblock));
@@ -134,8 +136,16 @@ Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk
     co_return {};
   }
   const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
-  co_return is_in_use ? Result<>()
-                      : make_copy_error("its volume is mounted, but it has no reservation");
+  if (is_in_use) {
+    co_return {};
+  }
+  co_return make_error(
+      EXDEV,
+      "the disk is a copy of another: its volume is mounted{}; mount it with `-o snapshot`, or "
+      "once "
+      "with `-o adopt_device` if it replaces the original, or run `rollfs fsck --repair` to make "
+      "it a volume of its own",
+      is_other_device ? " on a device with another identifier" : ", but it has no reservation");
 }
 
 }  // namespace rollfs

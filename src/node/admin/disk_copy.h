@@ -13,9 +13,9 @@ namespace rollfs {
 DiskOpener make_snapshot_opener(Environment environment, DiskOpener open_disk,
                                 SnapshotIdentity& identity);
 
-// Read-only. Fails with EXDEV if the view lists members, none of which is active or has reserved
-// this disk. A reservation survives a power loss, but an array does not copy it.
-Task<Result<>> refuse_unreserved_copy(Environment environment, BlockDevice& disk,
-                                      const Superblock& superblock);
+// Read-only. Fails with EXDEV if the view lists members, none of which is active, and the disk has
+// another identity than theirs or no reservation. That survives a power loss, but not every copy.
+Task<Result<>> refuse_copy(Environment environment, BlockDevice& disk,
+                           const Superblock& superblock);
 
 }  // namespace rollfs

@@ -43,12 +43,41 @@ Task<Result<>> DiskFeatures::enable_unwritten_extents() {
 
 Task<Result<>> DiskFeatures::advance_acls(AclStage stage) {
   if (superblock_.has_acls) {
-    co_return {};
+    return Result<>();
   }
+  return change_superblock([stage](Superblock& superblock) {
+    superblock.has_acls |= stage == AclStage::kEnabled;
+    superblock.is_enabling_acls = !superblock.has_acls;
+  });
+}
+
+Task<Result<>> DiskFeatures::enable_format_2() {
+  const Mutex::Guard guard = co_await mutex_.lock();
+  if (!has_feature(usable_version_, kFormat2Feature) && !superblock_.has_format_2) {
+    co_return make_error(EPERM, "disk format 2 needs protocol {}, but {} is active",
+                         format_version(kFormat2Feature.first_version),
+                         format_version(usable_version_));
+  }
+  co_return co_await change_superblock([](Superblock& superblock) {
+    if (!std::exchange(superblock.has_format_2, true)) {
+      superblock.is_converting = superblock.has_unverified_data = true;
+    }
+  });
+}
+
+Task<Result<>> DiskFeatures::record_device_identity() {
+  const uint64_t identity = disk_.get_identity();
+  if (identity == 0 || identity == superblock_.device_identity) {
+    return Result<>();
+  }
+  return change_superblock(
+      [identity](Superblock& superblock) { superblock.device_identity = identity; });
+}
+
+Task<Result<>> DiskFeatures::change_superblock(std::function<void(Superblock&)> change) {
   const LockGuard lock = CO_TRY(co_await lock_superblock());
   Superblock changed = superblock_;
-  changed.has_acls |= stage == AclStage::kEnabled;
-  changed.is_enabling_acls = !changed.has_acls;
+  change(changed);
   CO_TRY(co_await write_superblock(disk_, changed));
   co_return co_await refresh_flags();
 }
@@ -65,6 +94,14 @@ Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
   if (superblock_.has_format_2) {
     co_return make_error(EPERM, "the volume has disk format 2, which protocol {} cannot use",
                          format_version(target));
+  }
+  // The backup is written first, and can replace the superblock at any later time.
+  const Result<Superblock> backup =
+      co_await read_superblock_copy(disk_, superblock_.get_backup_offset().value_or(0));
+  if (backup && backup->volume_id == superblock_.volume_id && backup->has_format_2) {
+    co_return make_error(EPERM,
+                         "the change to disk format 2 has begun; finish it with `rollfs upgrade "
+                         "finalize --format 2`");
   }
   co_return {};
 }

@@ -1,6 +1,8 @@
 // Sets a feature flag of the superblock at its first use.
 #pragma once
 
+#include <functional>
+
 #include "disk/block_device.h"
 #include "dlm/lock_manager.h"
 #include "format/superblock.h"
@@ -19,6 +21,12 @@ class DiskFeatures {
   Task<Result<>> enable_unwritten_extents();
   // Does nothing if the volume has reached `stage`.
   Task<Result<>> advance_acls(AclStage stage);
+  // Returns once the flag is durable. Fails with EPERM while the protocol lacks the feature. A
+  // rollback could overtake the write of a cancelled call.
+  Task<Result<>> enable_format_2();
+  Task<Result<>> record_device_identity();
+  // Durably applies `change` to the stored superblock, and adopts the result.
+  Task<Result<>> change_superblock(std::function<void(Superblock&)> change);
   // Adopts the flags that other nodes have set.
   Task<Result<>> refresh_flags();
   // Overwrites the superblock with its backup if it is damaged.

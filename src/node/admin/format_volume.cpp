@@ -49,6 +49,7 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
   Superblock superblock =
       CO_TRY(plan_volume(disk.get_size(), disk.get_sector_size(), environment.random));
   superblock.has_acls = options.has_acls;
+  superblock.device_identity = disk.get_identity();
   const bool allows_format_2 = has_feature(versions.back(), kFormat2Feature);
   superblock.has_format_2 = options.format ? options.format == 2 : allows_format_2;
   if (superblock.has_format_2 && !allows_format_2) {

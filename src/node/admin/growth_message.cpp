@@ -24,8 +24,8 @@ Bytes encode_growth_message(const GrowthMessage& message) {
 Result<GrowthMessage> decode_growth_message(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto packed = reader.read<PackedGrowthMessage>();
-  if (!reader.is_complete() ||
-      (packed.type != GrowthMessageType::kQuery && packed.type != GrowthMessageType::kAnswer)) {
+  if (!reader.is_complete() || packed.type < GrowthMessageType::kQuery ||
+      packed.type > GrowthMessageType::kFormatAnswer) {
     return make_error(EPROTO, "malformed growth message: type {}, {} bytes",
                       static_cast<int>(packed.type), bytes.size());
   }

@@ -1,4 +1,4 @@
-// The messages with which a growing volume asks its members what they see. See docs/grow.md.
+// The messages with which a node asks the members which superblock they see. See docs/grow.md.
 #pragma once
 
 #include "base/bytes.h"
@@ -7,12 +7,19 @@
 
 namespace rollfs {
 
-enum class GrowthMessageType : uint8_t { kQuery = 1, kAnswer = 2 };
+enum class GrowthMessageType : uint8_t {
+  kQuery = 1,
+  kAnswer = 2,
+  // Under protocol 1.3. A member answers once it writes format 2, and its older changes are at
+  // home.
+  kFormatQuery = 3,
+  kFormatAnswer = 4,
+};
 
 struct GrowthMessage {
   ProtocolVersion version;
   GrowthMessageType type = GrowthMessageType::kQuery;
-  // Both are 0 in a query. They never decrease on a member, so an old answer is still true.
+  // Both are 0 except in kAnswer. They never decrease on a member, so an old answer is still true.
   uint64_t device_size = 0;
   uint32_t group_count = 0;
 

@@ -133,21 +133,20 @@ Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
 }
 
 // A node that is admitted after this has read the view reads the superblock after its admission.
-Task<Result<>> VolumeGrowth::wait_for_members(uint64_t device_size, GroupIndex group_count) {
+Task<Result<std::vector<Member>>> VolumeGrowth::query_members(
+    GrowthMessageType query, std::function<bool(NodeId)> has_confirmed) {
   EventLoop& loop = dependencies_.loop;
   ViewStore store(dependencies_.disk, dependencies_.superblock);
   const ViewPointer stored_view = CO_TRY(co_await store.read_newest_view());
   std::vector<Member> awaited = stored_view->members;
   const auto is_settled = [&](const Member& member) {
     const ViewPointer view = dependencies_.membership.get_view();
-    const auto answer = answers_.find(member.id);
     return (view->epoch >= stored_view->epoch && view->find_member(member.id) == nullptr) ||
-           (answer != answers_.end() && answer->second.device_size >= device_size &&
-            answer->second.group_count >= group_count);
+           has_confirmed(member.id);
   };
   for (const TimePoint deadline = loop.get_time() + kAnswerTimeout; loop.get_time() < deadline;) {
     for (const Member& member : awaited) {
-      send_message(member.id, {.type = GrowthMessageType::kQuery});
+      send_message(member.id, {.type = query});
     }
     const TimePoint next_query_time = loop.get_time() + kQueryInterval;
     while (!std::ranges::all_of(awaited, is_settled) &&
@@ -155,8 +154,34 @@ Task<Result<>> VolumeGrowth::wait_for_members(uint64_t device_size, GroupIndex g
     }
     std::erase_if(awaited, is_settled);
     if (awaited.empty()) {
-      co_return {};
+      break;
     }
+  }
+  co_return awaited;
+}
+
+Task<Result<>> VolumeGrowth::wait_for_format_2() {
+  const std::vector<Member> awaited =
+      CO_TRY(co_await query_members(GrowthMessageType::kFormatQuery,
+                                    [this](NodeId id) { return format_2_members_.contains(id); }));
+  if (!awaited.empty()) {
+    co_return make_error(ETIMEDOUT,
+                         "{} members have yet to confirm disk format 2, including node '{}'",
+                         awaited.size(), awaited.front().node_name);
+  }
+  co_return {};
+}
+
+Task<Result<>> VolumeGrowth::wait_for_members(uint64_t device_size, GroupIndex group_count) {
+  const auto has_confirmed = [=, this](NodeId id) {
+    const auto answer = answers_.find(id);
+    return answer != answers_.end() && answer->second.device_size >= device_size &&
+           answer->second.group_count >= group_count;
+  };
+  const std::vector<Member> awaited =
+      CO_TRY(co_await query_members(GrowthMessageType::kQuery, has_confirmed));
+  if (awaited.empty()) {
+    co_return {};
   }
   const auto answer = answers_.find(awaited.front().id);
   co_return make_error(
@@ -197,26 +222,30 @@ Result<> VolumeGrowth::handle_message(NodeId sender, ByteSpan bytes) {
   const GrowthMessage message = TRY(decode_growth_message(bytes));
   TRY(check_message_version(message.version, dependencies_.membership.get_view()->active_version,
                             dependencies_.transport.get_previous_version()));
-  if (message.type == GrowthMessageType::kQuery) {
-    if (unanswered_senders_.insert(sender).second) {
-      tasks_.spawn(answer_query(sender));
-    }
-  } else {
+  if (message.type == GrowthMessageType::kAnswer) {
     answers_[sender] = message;
-    answer_received_.notify_all();
+  } else if (message.type == GrowthMessageType::kFormatAnswer) {
+    format_2_members_.insert(sender);
+  } else if (unanswered_queries_.emplace(sender, message.type).second) {
+    tasks_.spawn(answer_query(sender, message.type));
   }
+  answer_received_.notify_all();
   return {};
 }
 
-Task<> VolumeGrowth::answer_query(NodeId sender) {
+Task<> VolumeGrowth::answer_query(NodeId sender, GrowthMessageType query) {
   const Result<> result = co_await refresh_superblock(dependencies_.disk, dependencies_.superblock);
   if (!result) {
-    log_warning("cannot follow the growth of the volume: {}", result.error().to_string());
+    log_warning("cannot follow a change of the superblock: {}", result.error().to_string());
   }
-  unanswered_senders_.erase(sender);
-  send_message(sender, {.type = GrowthMessageType::kAnswer,
-                        .device_size = dependencies_.disk.get_size(),
-                        .group_count = dependencies_.superblock.group_count});
+  if (query == GrowthMessageType::kQuery) {
+    send_message(sender, {.type = GrowthMessageType::kAnswer,
+                          .device_size = dependencies_.disk.get_size(),
+                          .group_count = dependencies_.superblock.group_count});
+  } else if (dependencies_.superblock.has_format_2 && co_await dependencies_.checkpoint_log()) {
+    send_message(sender, {.type = GrowthMessageType::kFormatAnswer});
+  }
+  unanswered_queries_.erase({sender, query});
 }
 
 void VolumeGrowth::send_message(NodeId receiver, GrowthMessage message) {

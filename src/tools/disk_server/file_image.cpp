@@ -24,6 +24,7 @@ constexpr uint64_t kMaxImageSize = 480 * kTiB;  // Keeps each file below the 16 
 constexpr uint64_t kImageMagic = 0x3147'4d49'4c4c'4f52;  // "ROLLIMG1"
 constexpr const char* kHeaderFileName = "header";
 constexpr const char* kReservationsFileName = "reservations";
+constexpr const char* kOriginFileName = "origin";
 constexpr size_t kMaxMetadataSize = kMiB;
 
 struct ImageHeader {
@@ -82,6 +83,7 @@ class FileImage final : public Image {
 
   Result<> open_files(Random& random) {
     TRY(lock_directory());
+    TRY(load_origin());
     if (::access((path_ / kHeaderFileName).c_str(), F_OK) == 0) {
       TRY(load_header());
       return open_stripes(/*is_new=*/false);
@@ -95,7 +97,7 @@ class FileImage final : public Image {
   }
 
   [[nodiscard]] ImageGeometry get_geometry() const override { return {size_, sector_size_}; }
-  [[nodiscard]] uint64_t get_id() const override { return id_; }
+  [[nodiscard]] uint64_t get_id() const override { return id_ ^ copy_id_; }
   [[nodiscard]] bool needs_sync() const override { return needs_sync_; }
 
   Result<> read(uint64_t offset, MutableByteSpan output) override {
@@ -234,6 +236,20 @@ class FileImage final : public Image {
     return {};
   }
 
+  // Like the copy of a logical unit, that of an image has an identifier of its own.
+  Result<> load_origin() {
+    struct stat status{};
+    if (::fstat(directory_.get(), &status) != 0) {
+      return make_system_error("cannot read the status of {}", path_.string());
+    }
+    if (::access((path_ / kOriginFileName).c_str(), F_OK) != 0) {
+      return store_metadata(kOriginFileName, as_bytes(Le64(status.st_ino)));
+    }
+    const Bytes origin = TRY(load_metadata(kOriginFileName));
+    copy_id_ = ByteReader(origin).read<Le64>() ^ status.st_ino;
+    return {};
+  }
+
   // A metadata file is the checksum of its contents, followed by the contents.
   Result<Bytes> load_metadata(const char* name) const {
     const std::string path = path_ / name;
@@ -277,6 +293,7 @@ class FileImage final : public Image {
   uint32_t sector_size_;
   FileDescriptor directory_;  // Holds the lock.
   uint64_t id_ = 0;
+  uint64_t copy_id_ = 0;  // 0 in the directory in which the image was created.
   bool needs_sync_ = true;
   std::deque<StripeFile> stripes_;
 };
