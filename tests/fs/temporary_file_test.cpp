@@ -54,6 +54,15 @@ TEST_P(TemporaryFileTest, IsFreedAfterItsNodeDies) {
   EXPECT_TRUE(wait_for_free_space(1, empty_space_));
 }
 
+TEST_P(TemporaryFileTest, SurvivesACrashRightAfterItsCreation) {
+  SimulatedNode& node = get_node(0);
+  const Entry entry = require_value(
+      node.run_task(node.get_mount().create_temporary_file(kRootInode, {.mode = S_IFREG})));
+  ASSERT_OK(node.write_data(entry.attributes.id, 0, "data"));
+  node.crash_daemon();
+  EXPECT_TRUE(has_content(node.read_data(entry.attributes.id, 0, kMiB), "data"));
+}
+
 TEST_P(TemporaryFileTest, CannotBeLinkedAfterRejoin) {
   ASSERT_OK(get_node(0).synchronize_file(file_));
   ASSERT_OK(cluster_->fence_node(0));

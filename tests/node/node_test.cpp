@@ -118,14 +118,21 @@ TEST_P(NodeTest, RejoinsAfterFencingAndKeepsItsReferences) {
 TEST_P(NodeTest, RejoinsAfterItsLogFails) {
   ASSERT_OK(cluster_.start_all_nodes());
   ASSERT_OK(second_.write_file("/file", "data"));
+  const InodeId file = second_.open_file("/file").value();
   cluster_.get_disk().set_error_rate(1, second_.get_host());
-  EXPECT_FALSE(second_.write_file("/file", "lost"));
+  std::optional<Result<>> result;
+  WaitQueue finished;
+  TaskScope scope(second_.get_loop());
+  scope.spawn(store_result(
+      second_.get_mount().write(file, 0, as_bytes(std::string_view("+")), {.is_append = true}),
+      result, finished));
   ASSERT_TRUE(cluster_.wait_until([&] { return !second_.is_serving(); }, 60s));
   cluster_.get_disk().set_error_rate(0, second_.get_host());
 
   ASSERT_OK(cluster_.wait_until_stable());
   EXPECT_EQ(second_.get_status().rejoin_count, 1);
-  EXPECT_EQ(second_.read_file("/file"), "data");
+  ASSERT_TRUE(cluster_.wait_until([&] { return result && result->has_value(); }, 1s));
+  EXPECT_EQ(second_.read_file("/file"), "data+");
   EXPECT_OK(cluster_.run_fsck());
 }
 

@@ -12,10 +12,7 @@ Task<Result<std::shared_ptr<ReceiptFile>>> ReceiptFile::create_file(
     const NamespaceServices& services) {
   const Entry entry = CO_TRY(co_await create_unnamed_file(services, kRootInode, {.mode = S_IFREG}));
   const InodeId id = entry.attributes.id;
-  auto file = std::make_shared<ReceiptFile>(id, InodeReference(services.references, id));
-  // A sender that rejoins could not tell a file that was never committed from one that was freed.
-  CO_TRY(co_await services.volume.log.commit());
-  co_return file;
+  co_return std::make_shared<ReceiptFile>(id, InodeReference(services.references, id));
 }
 
 Task<Result<std::optional<bool>>> ReceiptFile::has_receipt(InodeCache& inodes, InodeId file,

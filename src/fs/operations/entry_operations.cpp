@@ -317,8 +317,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
   co_await services.orphans.throttle_creation();
   Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
   NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   InodeFields fields = make_fields(services.volume, file);
   fields.link_count = 0;
@@ -326,6 +325,8 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
       services.inodes.create(std::move(prepared.record), fields, std::move(acls));
   pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
   services.orphans.add_temporary_file(inode->get_id());
+  reservation = {};
+  CO_TRY(co_await services.volume.log.commit());  // Its descriptor must survive a rejoin.
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr),
                   .was_created = true};
 }
