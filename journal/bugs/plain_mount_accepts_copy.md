@@ -14,4 +14,4 @@ original after a crash in all that a node reads. An identity of the device in th
 
 **Cost.** A cold start after a crash waits up to 1 s for hosts that are down. A member reads the keys for each join request that it gets.
 
-**Test.** The scenario `plain_mount_accepts_copy`, and the expected failure `known_issues/plain_mount_accepts_unwitnessed_copy`.
+**Test.** The scenario `plain_mount_accepts_copy`. [The rest](plain_mount_accepts_unwitnessed_copy.md) was fixed in 1.3.0.

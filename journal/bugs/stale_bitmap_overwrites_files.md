@@ -1,4 +1,4 @@
-# A stale bitmap lets new files overwrite old ones
+# A stale bitmap let new files overwrite old ones
 
 **Found by** a developer of the repair, a model.
 
@@ -6,9 +6,18 @@
 
 **Cause.** A sector from an earlier time has a valid checksum, and nothing else records its version after the checkpoint.
 
-**Fix.** None was built. Comparing a bitmap with its group header would notice only the loss of one of the two, and would read the whole bitmap.
-Checksums of file data, which need a new format, would turn the wrong data into an error.
+**Fix.** In format 2, the group header has 48 sums for each bitmap, and a copy in the last record of the group, far from the bitmaps. The copy with more
+changes counts. A node verifies a region before it claims from it, and skips the group on a mismatch. Format 1 has no room for either.
 
-**Cost.** None.
+| Option | Why not |
+|---|---|
+| Data checksums alone | They report the loss after the overwrite |
+| One sum for the bitmap | Each refill would read 1.7 MB on a volume of 200 TB, instead of at most 35 KB |
+| Sums of sector versions | A version is assigned at the commit, and not at all if changes cancel. A hash of the content is known at the change, also to the repair |
+| The copy in an allocated record | A damaged or stale header could not name it |
+| Setting the bit of the last record | It would initialize the whole record bitmap. Claims start at the lowest address, so leaving one record free has the same effect |
 
-**Test.** The scenario `known_issues/stale_bitmap_overwrites_files`, an expected failure.
+**Cost.** A claim or return reads the copy together with the header, logs 0.8 KB more, and writes one more sector home. Scratch files rarely cause either.
+A loss of the writes to the bitmap, the header and the copy together remains undetected.
+
+**Test.** `GroupHeaderTest`, and the scenario `stale_bitmap_overwrites_files`.

@@ -1,4 +1,4 @@
-// The link from a record to its state in earlier snapshots. See docs/disk-format.md#history.
+// The link from a record to its state in earlier snapshots. See docs/disk-format.md.
 #pragma once
 
 #include "base/bytes.h"
