@@ -226,9 +226,9 @@ check_persistence() {
   print_progress "passed: disk check on two hosts, with a power loss of the target in between"
 }
 
-# Usage: create_cluster [MOUNT_OPTIONS_OF_GUEST_1]
+# Usage: create_cluster [MOUNT_OPTIONS_OF_GUEST_1 [MKFS_OPTIONS]]
 create_cluster() {
-  run_on 0 'rollfs mkfs /dev/farm'
+  run_on 0 "rollfs mkfs ${2:-} /dev/farm"
   run_on 2 mount_volume >/dev/null # The coordinator.
   run_on 0 mount_volume >/dev/null
   run_on 1 "mount_volume ${1:-}" >/dev/null
@@ -394,10 +394,10 @@ run_multipath() {
 
 has_replayed_log() { grep -q 'replayed the log' "$directory"/node?.log; }
 
-# The replay must wait for a write of the evicted node that the target is still executing.
+# On disk format 1, the replay must wait for a running write of the evicted node.
 run_slow_write() {
   start_guests start_slow_lio connect_iscsi 512
-  create_cluster
+  create_cluster '' '--format 1'
   start_job 1 write_slow_sector >/dev/null
   sleep 1
   start_job 0 'rollfs node evict /mnt guest1:/mnt' >/dev/null
@@ -436,8 +436,8 @@ release_write() {
 # Usage: check_unmounted_volume COMMAND EXPECTED_OUTPUT. A new mount has nothing cached.
 check_unmounted_volume() {
   local output
-  run_on 0 'rollfs fsck /dev/farm' >/dev/null
-  output=$(run_on 0 "mount_volume; $1")
+  run_on 0 'rollfs fsck /dev/farm; mount_volume' >/dev/null
+  output=$(run_on 0 "$1")
   [[ $output == "$2" ]] || fail "$1 printed '$output' instead of '$2'"
 }
 

@@ -2,7 +2,7 @@ include(GoogleTest)
 
 add_layer(support rollfs_runtime GTest::gmock)
 add_layer(sim rollfs_runtime)
-add_layer(sim_disk rollfs_sim rollfs_disk_server)
+add_layer(sim_disk rollfs_sim rollfs_disk_server rollfs_format)
 add_layer(sim_cluster rollfs_sim_disk rollfs_frontend rollfs_fsck)
 target_compile_definitions(rollfs_sim_cluster
                            PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")

@@ -2,7 +2,7 @@
 
 **Found by** a developer, a model, by reading `drivers/target`.
 
-**Symptom.** None has been observed. A write that the backing store holds until after the replay would overwrite newer metadata or data.
+**Symptom.** A write that the backing store holds until after the replay overwrites newer metadata or data.
 
 **Cause.** PREEMPT AND ABORT waits in `core_tmr_drain_state_list()` (`target_core_tmr.c`), which misses three kinds of writes:
 
@@ -12,7 +12,7 @@
 | Its host is aborting it | `core_tmr_abort_task()` has taken it off the state list |
 | It began before a restarted coordinator replaced its key | It carries the holder's old key, which `target_check_cdb_and_preempt()` matches with no registration |
 
-**Fix.** None. For the first kind, no command of another Linux host waits for the write or reveals it:
+**Fix.** A [quarantine](../late-writes.md) of every location that such a write can hit. For the first kind, no command of another Linux host waits for the write or reveals it:
 
 | Option | Result |
 |---|---|
@@ -22,8 +22,4 @@
 | A fixed delay of the replay | Nothing bounds the backing store, and a host aborts a write only after 30 s, which is the whole limit of a stall |
 | Refuse LIO | [No inquiry data identifies it](../san-fencing.md#lio-under-another-name-slow-write) |
 
-So a replay within a bounded time needs a bounded latency of the backing store, or a fix in the target.
-
-**Cost.** None.
-
-**Test.** `LioPreemptionTest.KnownIssue*` are expected failures against a model of these functions.
+**Test.** `LateWriteTest`, and `san-test.sh late-writes` on LIO.

@@ -68,6 +68,10 @@ std::span<const Range> find_overlaps(const std::vector<Range>& ranges, DiskRange
 // Returns the sorted union of `ranges`.
 std::vector<DiskRange> merge_ranges(std::vector<DiskRange> ranges);
 
+// Returns where the consecutive parts of `range` are stored.
+std::vector<DiskRange> list_locations(const std::vector<Redirection>& redirections,
+                                      DiskRange range);
+
 // Returns the parts of `range` that none of the sorted, disjoint `ranges` covers.
 template <std::derived_from<DiskRange> Range>
 std::vector<DiskRange> list_gaps(const std::vector<Range>& ranges, DiskRange range) {

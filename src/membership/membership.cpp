@@ -279,7 +279,9 @@ Task<Result<>> Membership::submit_request(ClusterRequest request) {
   return incarnation_->submit_request(std::move(request));
 }
 
-RedirectingDevice& Membership::get_volume_disk() { return incarnation_->get_context().volume_disk; }
+RedirectingDevice& Membership::get_volume_disk() const {
+  return incarnation_->get_context().volume_disk;
+}
 
 Task<> Membership::quarantine_ranges(std::vector<DiskRange> ranges) {
   return incarnation_->get_context().quarantine_ranges(std::move(ranges));

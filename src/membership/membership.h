@@ -85,7 +85,7 @@ class Membership {
   [[nodiscard]] bool is_changing_version() const;
 
   // The disk for everything but superblocks, views and heartbeats. Usable from the first callback.
-  RedirectingDevice& get_volume_disk();
+  [[nodiscard]] RedirectingDevice& get_volume_disk() const;
   // Returns once a late write to `ranges` is harmless, as far as the protocol and the disk format
   // allow. Blocks and whole logs are withheld, and other metadata is redirected.
   Task<> quarantine_ranges(std::vector<DiskRange> ranges);

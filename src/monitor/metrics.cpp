@@ -27,6 +27,8 @@ constexpr auto kMetrics = std::to_array<MetricDefinition>({
     {"members", "member_count", "Members of the cluster"},
     {"suspect_members", "suspect_count", "Members that the coordinator has failed to reach"},
     {"pending_recoveries", "recovery_count", "Evicted nodes whose logs await replay"},
+    {"withheld_ranges", "withheld_range_count", "Unused ranges that a late write may hit"},
+    {"redirections", "redirection_count", "Metadata ranges in spare space, for the same reason"},
     {"pending_requests", "pending_request_count", "Unanswered requests of the kernel"},
     {"oldest_request_seconds", "oldest_request_ms", "Age of the oldest unanswered request"},
     {"io_errors_total", "io_error_count", "Requests that failed with EIO"},

@@ -5,6 +5,8 @@
 #include "base/log.h"
 #include "fs/space/reference_claims.h"
 #include "fs/volume.h"
+#include "membership/quarantine/redirecting_device.h"
+#include "node/fenced_writes.h"
 #include "node/superblock_refresh.h"
 #include "node/view_log.h"
 #include "rpc/protocol_version.h"
@@ -46,6 +48,8 @@ MembershipOptions Incarnation::make_membership_options() const {
           .is_rejoining = dependencies_.is_rejoining};
 }
 
+BlockDevice& Incarnation::get_volume_disk() const { return membership_->get_volume_disk(); }
+
 void Incarnation::create_membership() {
   membership_.emplace(
       dependencies_.environment, disk_, dependencies_.superblock, *messenger_,
@@ -60,7 +64,11 @@ void Incarnation::create_membership() {
 // A node that has yet to finish its join may not know the groups that the log refers to.
 Task<Result<>> Incarnation::recover_slot(SlotIndex slot) {
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
-  co_return co_await replay_log(dependencies_.environment, disk_, dependencies_.superblock, slot);
+  std::vector<DiskRange> ranges = CO_TRY(co_await list_late_write_targets(
+      {dependencies_.environment.loop, get_volume_disk(), dependencies_.superblock, slot}));
+  co_await membership_->quarantine_ranges(std::move(ranges));
+  co_return co_await replay_log(dependencies_.environment, get_volume_disk(),
+                                dependencies_.superblock, slot);
 }
 
 Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
@@ -113,7 +121,7 @@ void Incarnation::create_upper_layers() {
   disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
   filesystem_ = ClusterFilesystem::create_instance(
       {.environment = dependencies_.environment,
-       .disk = disk_,
+       .disk = get_volume_disk(),
        .superblock = dependencies_.superblock,
        .locks = *locks_,
        .transport = *messenger_,
@@ -124,7 +132,7 @@ void Incarnation::create_upper_layers() {
        .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); },
        .scratch_memory = dependencies_.options.scratch_memory},
       dependencies_.options.mount.filesystem);
-  growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, disk_,
+  growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, get_volume_disk(),
                                              dependencies_.superblock, *messenger_, *membership_,
                                              *locks_});
 }
@@ -193,6 +201,9 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   if (filesystem_->is_serving_writes()) {
     return make_error(EBUSY, "the node has accepted forwarded writes since the suspension");
   }
+  if (membership_->get_volume_disk().has_repeated_write()) {
+    return make_error(EBUSY, "a write has been repeated since the suspension");
+  }
   writer.write_section(kInitiatorSection, [&] { disk_.save_initiator(writer); });
   writer.write_section(kListenerSection, [&] { messenger_->save_listener(writer); });
   writer.save_component(kMembershipSection, *membership_);
@@ -231,7 +242,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
 // replayed as after a crash, and as then, none of its locks is released before.
 Task<Result<>> Incarnation::continue_restored() {
   membership_->resume();
-  CO_TRY(co_await replay_log(dependencies_.environment, disk_, dependencies_.superblock,
+  CO_TRY(co_await replay_log(dependencies_.environment, get_volume_disk(), dependencies_.superblock,
                              membership_->get_node_id().slot, LogScan::kTailWindow));
   locks_->resume_client();
   co_return co_await filesystem_->start();

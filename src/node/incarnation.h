@@ -65,7 +65,9 @@ class Incarnation {
   Membership& get_membership() { return *membership_; }
   DiskFeatures& get_disk_features() { return *disk_features_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
-  bool has_damaged_log() { return log_damage_.has_damaged_log(membership_->get_view()); }
+  bool has_damaged_log() {
+    return log_damage_.has_damaged_log(get_volume_disk(), membership_->get_view());
+  }
   void reset_inspection_handler();  // Follows a change of Dependencies::inspection_handler.
   void fill_status(NodeStatus& status) const;
 
@@ -74,6 +76,8 @@ class Incarnation {
 
  private:
   [[nodiscard]] MembershipOptions make_membership_options() const;
+  // Applies the redirections of the view to `disk_`.
+  [[nodiscard]] BlockDevice& get_volume_disk() const;
   void create_membership();
   void create_upper_layers();
   void apply_view(const std::shared_ptr<const View>& view);
@@ -93,7 +97,7 @@ class Incarnation {
   std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
   std::optional<VolumeGrowth> growth_;
-  LogDamageDetector log_damage_{dependencies_.environment.loop, disk_, dependencies_.superblock};
+  LogDamageDetector log_damage_{dependencies_.environment.loop, dependencies_.superblock};
 };
 
 }  // namespace rollfs

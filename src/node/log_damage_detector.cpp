@@ -5,20 +5,20 @@
 
 namespace rollfs {
 
-bool LogDamageDetector::has_damaged_log(std::shared_ptr<const View> view) {
+bool LogDamageDetector::has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view) {
   // A scan that overlaps the end of the recovery can mistake the reuse of the slot for damage.
   if (damaged_node_ && view->find_recovery(*damaged_node_) != nullptr) {
     return true;
   }
   if (!view->recoveries.empty() && tasks_.get_task_count() == 0) {
-    tasks_.spawn(scan_logs(std::move(view)));
+    tasks_.spawn(scan_logs(disk, std::move(view)));
   }
   return false;
 }
 
-Task<> LogDamageDetector::scan_logs(std::shared_ptr<const View> view) {
+Task<> LogDamageDetector::scan_logs(BlockDevice& disk, std::shared_ptr<const View> view) {
   for (const PendingRecovery& recovery : view->recoveries) {
-    const auto plan = co_await plan_replay({loop_, disk_, superblock_, recovery.id.slot});
+    const auto plan = co_await plan_replay({loop_, disk, superblock_, recovery.id.slot});
     if (!plan && plan.error().code == kErrorCorrupt) {
       log_error("calls that need the locks of slot {} fail until the volume is repaired: {}",
                 recovery.id.slot, plan.error().to_string());

@@ -13,20 +13,19 @@ namespace rollfs {
 // Only the replayer sees a replay fail, so each node whose calls are overdue reads the log itself.
 class LogDamageDetector {
  public:
-  LogDamageDetector(EventLoop& loop, BlockDevice& disk, const Superblock& superblock)
-      : loop_(loop), disk_(disk), superblock_(superblock), tasks_(loop) {}
+  LogDamageDetector(EventLoop& loop, const Superblock& superblock)
+      : loop_(loop), superblock_(superblock), tasks_(loop) {}
 
   // True if a recovery of `view` is known to have a damaged log. Otherwise starts to read the logs
   // of its recoveries in the background, at most once per kScanInterval.
-  bool has_damaged_log(std::shared_ptr<const View> view);
+  bool has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view);
 
  private:
   static constexpr Duration kScanInterval = 10s;
 
-  Task<> scan_logs(std::shared_ptr<const View> view);
+  Task<> scan_logs(BlockDevice& disk, std::shared_ptr<const View> view);
 
   EventLoop& loop_;
-  BlockDevice& disk_;
   const Superblock& superblock_;
   std::optional<NodeId> damaged_node_;
   TaskScope tasks_;

@@ -184,6 +184,15 @@ TEST_P(KernelDeviceTest, HolderOnScsiAlsoPreemptsItselfAndRestoresItsPaths) {
   EXPECT_OK(run_task(device_->preempt_and_abort(3)));
 }
 
+TEST_P(KernelDeviceTest, HolderThatToleratesLateWritesPreemptsOnlyTheVictim) {
+  ASSERT_OK(run_task(device_->register_key(1)));
+  ON_CALL(*port_, is_scsi_device).WillByDefault(Return(true));
+  ON_CALL(*port_, read_reservation).WillByDefault(Return(1));
+  device_->tolerate_late_writes();
+  EXPECT_CALL(*port_, preempt_and_abort(1, 2));
+  EXPECT_OK(run_task(device_->preempt_and_abort(2)));
+}
+
 TEST_P(KernelDeviceTest, KeepsItsRegistrationThroughAnOutageAfterAPreemption) {
   ASSERT_OK(run_task(device_->register_key(1)));
   ON_CALL(*port_, is_scsi_device).WillByDefault(Return(true));

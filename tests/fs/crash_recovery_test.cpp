@@ -73,7 +73,11 @@ TEST_P(CrashRecoveryTest, ReplayerThatResumesAfterItsReplacementChangesNothing) 
   ASSERT_TRUE(run_until([&] { return find_replayer().has_value(); }));
   const size_t replayer = require_value(find_replayer());
   const size_t survivor = (replayer + 1) % 3;
-  get_node(replayer).set_write_delay({cluster_->get_superblock().get_group_offset(0), 50ms});
+  ASSERT_TRUE(run_until([&] {
+    const Quarantine quarantine = get_node(replayer).get_status().view->quarantine;
+    return !quarantine.is_empty() && !quarantine.redirections.front().is_moving();
+  }));
+  get_node(replayer).set_write_delay({cluster_->get_superblock().get_slot_header_offset(0), 50ms});
   cluster_->advance_clock(20ms);  // Some sectors are at home, and the others are about to follow.
   ASSERT_OK(cluster_->fence_node(replayer));
   expect_files(survivor, 1);

@@ -10,6 +10,8 @@ std::vector<MembershipMessage> list_membership_samples(const View& view) {
   candidate.id = {};
   View next_view = view;
   ++next_view.epoch;
+  next_view.quarantine = {
+      9s, {{{32 * kMiB, kMiB}, 7s}}, {{{16 * kMiB, 4 * kKiB}, 8s, 1536 * kKiB}}};
   return {JoinRequest{candidate, 1},
           JoinResponse{member.id},
           ViewUpdate{next_view.epoch, encode_view_delta(view, next_view)},
@@ -24,7 +26,11 @@ std::vector<MembershipMessage> list_membership_samples(const View& view) {
           VersionVote{view.epoch, EBUSY, "busy"},
           DrainQuery{view.epoch},
           DrainReport{view.epoch},
-          DrainNotice{view.epoch}};
+          DrainNotice{view.epoch},
+          QuarantineRequest{1, {{32 * kMiB, kMiB}}, {{4 * kMiB, 4 * kKiB}}},
+          QuarantineResponse{1},
+          QuarantineQuery{view.epoch},
+          QuarantineConfirmation{view.epoch}};
 }
 
 std::vector<LockMessage> list_lock_samples(LockName name, uint64_t epoch) {

@@ -54,6 +54,35 @@ constexpr std::string_view kMemberHex =
     "020100000001000100"
     "016e";
 
+TEST(ViewFormatTest, AppendsTheQuarantine) {
+  const View base = make_view();
+  View view = base;
+  view.quarantine = {9s, {{{0x1000, 0x2000}, 7s}}, {{{0x400, 0x200}, 8s, 0x600, 0x800}}};
+  const Bytes delta = encode_view_delta(base, view);
+  EXPECT_EQ(format_hex(ByteSpan(delta).subspan(12, 4)), "01000000");
+  EXPECT_EQ(format_hex(ByteSpan(delta).subspan(encode_view_delta(base, base).size())),
+            "09000000"
+            "0000000001000000"
+            "0010000000000000002000000000000007000000"
+            "0000000001000000"
+            "0004000000000000000200000800000000060000000000000008000000000000");
+  EXPECT_EQ(apply_view_delta(base, delta, 8).value(), view);
+  EXPECT_EQ(apply_view_delta(view, encode_view_delta(view, base), 8).value(), base);
+}
+
+TEST(ViewFormatTest, RejectsInvalidRangesInTheQuarantine) {
+  for (const Quarantine& quarantine : std::initializer_list<Quarantine>{
+           {.withheld_ranges = {{{512, 1024}}, {{1024, 512}}}},
+           {.withheld_ranges = {{{512, UINT64_MAX - 511}}}},
+           {.redirections = {{{512, 512}, 0s, /*location=*/0}}},
+           {.redirections = {{{512, 512}, 0s, 1024, /*destination=*/1}}},
+           {.redirections = {{{512, 2 * kMaxRedirectionSize}, 0s, kMiB}}}}) {
+    View view = make_view();
+    view.quarantine = quarantine;
+    EXPECT_EQ(get_error_code(apply_view_delta({}, encode_view_delta({}, view), 8)), kErrorCorrupt);
+  }
+}
+
 TEST(ViewFormatTest, MatchesGoldenBytes) {
   const Superblock superblock = make_superblock();
   const Bytes record = encode_view_record(make_view(), superblock);
@@ -181,7 +210,14 @@ TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
       {VersionVote{7, EPERM, "r"}, "08070000000000000001000000010072"},
       {DrainQuery{8}, "090800000000000000"},
       {DrainReport{8}, "0a0800000000000000"},
-      {DrainNotice{8}, "0b0800000000000000"}};
+      {DrainNotice{8}, "0b0800000000000000"},
+      {QuarantineRequest{9, {{0x1000, 0x2000}}, {{0x400, 0x200}}},
+       "0c0900000000000000"
+       "0100000000100000000000000020000000000000"
+       "0100000000040000000000000002000000000000"},
+      {QuarantineResponse{9}, "0d0900000000000000"},
+      {QuarantineQuery{8}, "0e0800000000000000"},
+      {QuarantineConfirmation{8}, "0f0800000000000000"}};
   for (const auto& [version, version_hex] : kGoldenVersions) {
     for (const auto& [message, expected_hex] : cases) {
       Bytes bytes = encode_membership_message(message, version);

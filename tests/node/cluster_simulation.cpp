@@ -25,6 +25,7 @@ constexpr Duration kMaxReclaimDelay = 60s;
 constexpr Duration kRecoveryTimeout = 180s;
 constexpr Duration kTriggerTimeout = 25s;
 constexpr Duration kMaxHomeWriteDelay = 40ms;
+constexpr Duration kMaxWriteDelay = 150s;  // Of a late write. Most runs are shorter.
 // Enough for a log of 1 MiB, and for a slot table of 1 MiB.
 constexpr size_t kOrphanCountToFillLog = 3000;
 constexpr size_t kOrphanCountToFillTable = 33'000;
@@ -138,6 +139,11 @@ class ClusterSimulation {
     workload_.creates_after_batch = configuration.creates_after_batch;
     workload_.may_run_out_of_space =
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
+    if (cluster_.get_superblock().has_format_2) {
+      // The replay of a full log takes over half of the spare space.
+      const bool is_short = configuration.is_nearly_full || configuration.orphan_batch_size > 0;
+      faults_.enable_late_writes(is_short ? kMinQuarantineDuration : kMaxWriteDelay);
+    }
   }
 
   Result<uint64_t> run() {
@@ -165,6 +171,7 @@ class ClusterSimulation {
       TRY(run_episode(configuration_.orphan_batch_size > 0 && episode == orphan_episode));
     }
     TRY(stop_clients());
+    cluster_.get_disk().release_writes();
     TRY(read_final_state());
     TRY(check_history(workload_.history));
     TRY(check_logs());
@@ -321,7 +328,7 @@ class ClusterSimulation {
     injected_faults_.push_back({fault, node_index, duration});
     const Duration now = simulator_.get_elapsed_time();
     if (fault == Fault::kPauseNode || fault == Fault::kCutOffNode ||
-        fault == Fault::kLoseDiskOfNode) {
+        fault == Fault::kLoseDiskOfNode || fault == Fault::kHoldWrite) {
       pauses_.push_back({.node_index = node_index, .start_time = now});
     } else if (fault == Fault::kPauseDiskOfNode) {
       pauses_.push_back({.node_index = node_index, .start_time = now, .end_time = now + duration});

@@ -30,6 +30,7 @@ std::optional<Duration> get_eviction_timeout(Fault fault) {
     case Fault::kOneWayPartition:
     case Fault::kPauseDiskOfNode:
     case Fault::kLoseDiskOfNode:
+    case Fault::kHoldWrite:
       return Timeouts().partial_failure;
     default:
       return std::nullopt;
@@ -45,6 +46,7 @@ bool can_fail_link(Fault fault, bool involves_faulty_node, bool is_heartbeat) {
       return involves_faulty_node && !is_heartbeat;
     case Fault::kPauseDiskOfNode:
     case Fault::kLoseDiskOfNode:
+    case Fault::kHoldWrite:
       return involves_faulty_node && is_heartbeat;
     default:
       return involves_faulty_node;

@@ -15,7 +15,7 @@ std::string_view get_fault_name(Fault fault) {
       "pause_node",        "isolate_node",      "cut_off_node",    "partition",
       "one_way_partition", "reset_connections", "pause_disk",      "pause_disk_of_node",
       "lose_disk_of_node", "disk_errors",       "disk_power_loss", "site_power_loss",
-      "clock_drift"};
+      "repeat_write",      "hold_write",        "clock_drift"};
   return kNames.at(static_cast<size_t>(fault));
 }
 
@@ -88,6 +88,12 @@ void FaultInjector::inject_fault(Fault fault, size_t node_index, Duration durati
     case Fault::kDiskPowerLoss:
       disk.inject_power_loss();
       break;
+    case Fault::kRepeatWrite:
+      hold_write(node_index, PathFailure::kFailover);
+      break;
+    case Fault::kHoldWrite:
+      hold_write(node_index, PathFailure::kDiskLoss);
+      break;
     case Fault::kClockDrift:
       node.get_process().set_clock_rate(random.generate_below(2) == 0 ? 1 - kMaxClockDrift
                                                                       : 1 + kMaxClockDrift);
@@ -102,6 +108,30 @@ void FaultInjector::heal_faults() {
   for (LoadedNode& node : nodes_) {
     node.request_start();
   }
+}
+
+void FaultInjector::enable_late_writes(Duration max_delay) {
+  max_write_delay_ = max_delay;
+  releases_.emplace(cluster_.get_tool_process().get_environment().loop);
+}
+
+void FaultInjector::hold_write(size_t node_index, PathFailure failure) {
+  if (!releases_) {
+    return;
+  }
+  SimulatedDisk& disk = cluster_.get_disk();
+  Random& random = cluster_.get_simulator().get_random();
+  const std::string& host = cluster_.get_node(node_index).get_host();
+  disk.hold_write(host, {failure, [&random](uint64_t /*offset*/, ByteSpan /*data*/) {
+                           return random.generate_below(8) == 0;
+                         }});
+  repairs_.emplace_back([&] { disk.set_disk_lost(false, host); });
+  releases_->spawn(release_writes_after(Duration(random.generate_below(max_write_delay_.count()))));
+}
+
+Task<> FaultInjector::release_writes_after(Duration delay) {
+  co_await sleep_for(cluster_.get_tool_process().get_environment().loop, delay);
+  cluster_.get_disk().release_writes();
 }
 
 // The frames that the host had sent, including disk writes, arrive when the fault is healed.

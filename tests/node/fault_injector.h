@@ -26,6 +26,8 @@ enum class Fault : uint8_t {
   kDiskErrors,
   kDiskPowerLoss,
   kSitePowerLoss,  // Of the disk and of all nodes.
+  kRepeatWrite,    // The disk holds its first copy.
+  kHoldWrite,      // The node loses the disk, which holds its last write.
   kClockDrift,
 };
 inline constexpr size_t kFaultCount = static_cast<size_t>(Fault::kClockDrift) + 1;
@@ -42,17 +44,23 @@ class FaultInjector {
   void inject_fault(Fault fault, size_t node_index, Duration duration);
   // Also starts the nodes that are down.
   void heal_faults();
+  // Without this call, the disk holds no write. It executes each one within `max_delay`.
+  void enable_late_writes(Duration max_delay);
 
  private:
   void crash_host(size_t node_index);
   void partition_network(size_t node_index, bool is_one_way);
   void block_link(const std::string& source_host, const std::string& target_host);
   void kill_all_nodes();
+  void hold_write(size_t node_index, PathFailure failure);
+  Task<> release_writes_after(Duration delay);
 
   SimulatedCluster& cluster_;
   std::deque<LoadedNode>& nodes_;
   Workload& workload_;
   std::vector<std::function<void()>> repairs_;
+  Duration max_write_delay_{};
+  std::optional<TaskScope> releases_;
 };
 
 }  // namespace rollfs

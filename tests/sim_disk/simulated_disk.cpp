@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "format/view_codec.h"
 #include "sim_disk/memory_image.h"
 #include "tools/disk_server/acceptor.h"
 #include "tools/disk_server/disk_service.h"
@@ -10,6 +11,29 @@ namespace rollfs {
 namespace {
 
 constexpr uint16_t kPort = 3260;
+
+Bytes read_bytes(MemoryImage& image, uint64_t offset, size_t size) {
+  Bytes data(size);
+  CHECK(image.read(offset, data));
+  return data;
+}
+
+// Returns those of the newest intact view.
+std::vector<Redirection> read_redirections(MemoryImage& image) {
+  const Result<Superblock> superblock = decode_superblock(read_bytes(image, 0, kSuperblockSize));
+  std::map<uint64_t, std::vector<Redirection>> by_epoch{{0, {}}};
+  for (size_t copy_index = 0; superblock && copy_index < 2; ++copy_index) {
+    const uint64_t offset = superblock->get_view_offset(copy_index);
+    if (const auto header =
+            decode_view_record_header(read_bytes(image, offset, 512), *superblock, offset)) {
+      if (const Result<View> view = decode_view_record(
+              read_bytes(image, offset, header->record_size), *header, *superblock)) {
+        by_epoch[view->epoch] = view->quarantine.redirections;
+      }
+    }
+  }
+  return by_epoch.rbegin()->second;
+}
 
 }  // namespace
 
@@ -96,13 +120,19 @@ std::optional<ReservationKey> SimulatedDisk::get_reservation_key() const {
 }
 
 Bytes SimulatedDisk::read_image(uint64_t offset, size_t size) const {
-  Bytes data(size);
-  CHECK(state_->image.read(offset, data));
+  Bytes data;
+  for (const DiskRange& part : list_locations(read_redirections(state_->image), {offset, size})) {
+    append_bytes(data, read_bytes(state_->image, part.offset, part.size));
+  }
   return data;
 }
 
 void SimulatedDisk::write_image(uint64_t offset, ByteSpan data) {
-  CHECK(state_->target->overwrite_image(offset, data));
+  ByteReader reader(data);
+  for (const DiskRange& part :
+       list_locations(read_redirections(state_->image), {offset, data.size()})) {
+    CHECK(state_->target->overwrite_image(part.offset, reader.read_bytes(part.size)));
+  }
 }
 
 uint64_t SimulatedDisk::compute_digest() const { return state_->image.compute_digest(); }

@@ -50,7 +50,8 @@ class SimulatedDisk {
   [[nodiscard]] std::optional<ReservationKey> get_reservation_key() const;
 
   // Direct access at any alignment, regardless of reservations and faults. A read returns what
-  // an initiator would read, including unflushed writes. A write is durable.
+  // an initiator would read, including unflushed writes. A write is durable. Both follow the
+  // redirections of the volume on the disk, if there is one.
   [[nodiscard]] Bytes read_image(uint64_t offset, size_t size) const;
   void write_image(uint64_t offset, ByteSpan data);
   // Returns a hash of what read_image() returns for the whole disk.

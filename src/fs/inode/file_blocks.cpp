@@ -156,18 +156,28 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   }
   const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
   CO_TRY(check_unwritten_blocks(volume_.superblock, layout));
+  StagingOptions options;
   if (layout.unwritten_count > 0) {
     stays_in_cache = false;
     if (inode.zeroing_sequence > volume_.log.get_settled_sequence()) {
       count_probe("fs.zeroed_range_settled");
       CO_TRY(co_await volume_.log.checkpoint());
     }
+    options.replaces_unwritten = CO_TRY(co_await space_.has_ample_space());
+    if (!options.replaces_unwritten) {
+      co_await space_.get_blocks().get_withheld_blocks().wait_for_min_duration();
+    }
   }
   const uint64_t growth_count = count_unreserved_holes(inode, layout);
 
   Result<Reservation> result = make_error(ENOSPC);
   if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
-    result = co_await space_.reserve(growth_count + layout.written_count, priority);
+    result = co_await space_.reserve(growth_count + layout.written_count +
+                                         (options.replaces_unwritten ? layout.unwritten_count : 0),
+                                     priority);
+  }
+  if (options.replaces_unwritten && !result && space_.is_probably_full()) {
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   if (overwrite != nullptr && !result && result.error().code == ENOSPC &&
       !volume_.superblock.has_shared_blocks) {
@@ -190,7 +200,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   if (stays_in_cache) {
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {
-    stage_blocks(inode, first_block, std::move(data), reservation);
+    stage_blocks(inode, first_block, std::move(data), reservation, options);
     // With more extents, the remaining dirty blocks can need more nodes.
     inode.dirty_reservation.merge(std::move(reservation));
     update_dirty_reservation(inode);
@@ -235,16 +245,17 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   reservation.merge(take_reserved_holes(inode, layout));
   // Extent by extent, so that none moves to another leaf.
   for (const Extent& extent : inode.extents.find(first_block, end_block)) {
-    const bool omits_checksums = extent.is_unwritten ? is_reserve_low : extent.checksums.empty();
+    const StagingOptions options{.omits_checksums = extent.is_unwritten ? is_reserve_low
+                                                                        : extent.checksums.empty()};
     if (const uint64_t begin = std::max(extent.key, chunk_begin);
         extent.is_unwritten && begin < first_block) {
       stage_blocks(inode, begin, Buffer::copy_from({}, (first_block - begin) * kBlockSize),
-                   reservation, omits_checksums);
+                   reservation, options);
     }
     const Extent part = extent.clip_to(first_block, end_block);
     const Buffer part_data = slice_blocks(data, part.key - first_block, part.length);
     for (const Extent& original :
-         stage_and_map_blocks(inode, part.key, part_data, reservation, omits_checksums)) {
+         stage_and_map_blocks(inode, part.key, part_data, reservation, options)) {
       overwrite.parts.push_back(
           {original.key, slice_blocks(data, original.key - first_block, original.length),
            space_.get_blocks().free_and_withhold({original.value, original.length})});
@@ -270,7 +281,7 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
       CO_TRY(co_await load_for_write(inode, block, block + count));
       Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kRemoval));
       stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation,
-                   /*omits_checksums=*/true);
+                   {.omits_checksums = true});
       inode.extents.merge_nodes(block, block + count);
       reservation = {};
       CO_TRY(co_await volume_.log.commit());
@@ -284,6 +295,7 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
   if (overwrite.parts.empty()) {
     co_return {};
   }
+  co_await space_.get_blocks().get_withheld_blocks().wait_for_min_duration();
   CO_TRY(co_await volume_.log.checkpoint());  // No replay needs the original blocks afterward.
   CO_TRY(co_await volume_.log.wait_for_capacity());
   count_probe("fs.overwrite_moved_back");
@@ -306,15 +318,14 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
 
 // Requires the extents of the blocks, and of the one before them, to be loaded.
 void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                            Reservation& reservation, bool omits_checksums) {
-  free_blocks(
-      stage_and_map_blocks(inode, first_block, std::move(data), reservation, omits_checksums));
+                            Reservation& reservation, StagingOptions options) {
+  free_blocks(stage_and_map_blocks(inode, first_block, std::move(data), reservation, options));
 }
 
-// Writes unwritten blocks in place, which is atomic because they read as zeros until the commit.
-// The other blocks come from `reservation`. Returns the written extents that it has replaced.
+// Writing unwritten blocks in place is atomic, because they read as zeros until the commit. The
+// other blocks come from `reservation`. Returns the extents whose blocks it has replaced.
 Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                                       Reservation& reservation, bool omits_checksums) {
+                                       Reservation& reservation, StagingOptions options) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
   const BlockNumber goal = choose_goal(inode, first_block);
   Extents extents;
@@ -323,14 +334,14 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
     extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
     extents.back().checksums = space_.get_blocks().stage_blocks(
         range.first, slice_blocks(data, block - first_block, range.count),
-        volume_.has_format_2() && !omits_checksums);
+        volume_.has_format_2() && !options.omits_checksums);
     block += range.count;
   };
   const auto allocate_until = [&](uint64_t end) {
     std::ranges::for_each(space_.get_blocks().allocate(reservation, end - block, goal), add_blocks);
   };
   for (const Extent& extent : inode.extents.find(first_block, end_block)) {
-    if (extent.is_unwritten) {
+    if (extent.is_unwritten && !options.replaces_unwritten) {
       const Extent part = extent.clip_to(first_block, end_block);
       allocate_until(part.key);
       add_blocks({part.value, part.length});
@@ -339,7 +350,9 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
   allocate_until(end_block);
 
   Extents replaced = replace_extents(inode, first_block, end_block, extents);
-  replaced.erase(std::ranges::remove_if(replaced, &Extent::is_unwritten).begin(), replaced.end());
+  if (!options.replaces_unwritten) {
+    replaced.erase(std::ranges::remove_if(replaced, &Extent::is_unwritten).begin(), replaced.end());
+  }
   inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
   update_dirty_reservation(inode);
   return replaced;

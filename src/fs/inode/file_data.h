@@ -27,6 +27,13 @@ struct InPlaceOverwrite {
   std::vector<Part> parts;
 };
 
+struct StagingOptions {
+  bool omits_checksums = false;
+  // Unwritten blocks are replaced by reserved ones. Otherwise they are written in place, where a
+  // replay does not expect a late write.
+  bool replaces_unwritten = false;
+};
+
 class FileData : private LockHooks {
  public:
   FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
@@ -152,9 +159,9 @@ class FileData : private LockHooks {
   Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
   Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout);
   void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation,
-                    bool omits_checksums = false);
+                    StagingOptions options = {});
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
-                               Reservation& reservation, bool omits_checksums);
+                               Reservation& reservation, StagingOptions options);
   static BlockNumber choose_goal(const Inode& inode, uint64_t block);
   static Extents replace_extents(Inode& inode, uint64_t begin, uint64_t end,
                                  const Extents& inserted);

@@ -56,9 +56,6 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
   if (!inode->xattrs.is_empty()) {
     CO_TRY(co_await remove_capabilities(*inode, space_));
   }
-  if (inode->zeroing_sequence > volume_.log.get_settled_sequence()) {
-    CO_TRY(co_await volume_.log.checkpoint());  // Unwritten blocks are written in place.
-  }
   {
     Result<Reservation> reservation = co_await space_.reserve(block_count, SpacePriority::kGrowth);
     if (!reservation) {
@@ -71,7 +68,7 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
     count_probe("fs.scattered_stores_written");
     for (auto& [begin, blocks] : pages) {
       release_blocks(*inode, begin, begin + (blocks.size() / kBlockSize));
-      stage_blocks(*inode, begin, std::move(blocks), *reservation);
+      stage_blocks(*inode, begin, std::move(blocks), *reservation, {.replaces_unwritten = true});
     }
     record_write(*inode, file_size, {});
     if (owners) {

@@ -1,5 +1,7 @@
 #include "fs/space/block_pool.h"
 
+#include <numeric>
+
 #include "base/log.h"
 #include "fs/space/group_allocator.h"
 
@@ -38,15 +40,22 @@ SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count) {
 }
 
 bool BlockPool::has_settled_ranges() const {
-  return !quarantine_.empty() && quarantine_.front().sequence <= log_.get_settled_sequence();
+  return has_durable_claim() ||
+         (!quarantine_.empty() && quarantine_.front().sequence <= log_.get_settled_sequence());
+}
+
+bool BlockPool::has_durable_claim() const {
+  return !claimed_ranges_.empty() && log_.is_durable(claimed_ranges_.front().mark);
 }
 
 uint64_t BlockPool::get_available_count() {
   // Merging ranges changes the slot table, which can be larger than a transaction may be.
   while (has_settled_ranges() && log_.has_capacity()) {
-    quarantined_count_ -= quarantine_.front().range.count;
-    add(quarantine_.front().range);
-    quarantine_.pop_front();
+    const bool is_claimed = has_durable_claim();
+    const OwnedRange range = is_claimed ? claimed_ranges_.front().range : quarantine_.front().range;
+    is_claimed ? claimed_ranges_.pop_front() : quarantine_.pop_front();
+    quarantined_count_ -= range.count;
+    add(range);
   }
   CHECK(reserved_count_ <= free_count_);
   return free_count_ - reserved_count_;
@@ -150,8 +159,70 @@ void BlockPool::reallocate(const OwnedRange& range) {
   table_.erase(range.position);
 }
 
-// Metadata separates the groups, so adjacent ranges always belong to one group.
+void BlockPool::add_claimed(OwnedRange range) {
+  claimed_ranges_.push_back({range, log_.get_commit_mark()});
+  quarantined_count_ += range.count;
+}
+
 void BlockPool::add(OwnedRange range) {
+  while (range.count > 0) {
+    const std::span<const WithheldRange> withheld =
+        withheld_blocks_.find_ranges({range.first * kBlockSize, range.count * kBlockSize});
+    const bool is_withheld = !withheld.empty() && withheld[0].offset / kBlockSize <= range.first;
+    OwnedRange part = range;
+    if (!withheld.empty()) {
+      const BlockNumber end = is_withheld ? divide_rounding_up(withheld[0].get_end(), kBlockSize)
+                                          : withheld[0].offset / kBlockSize;
+      part.count = std::min({range.count, end - range.first, GroupAllocator::kMaxReleaseCount});
+    }
+    range.first += part.count;
+    range.count -= part.count;
+    if (range.count > 0) {
+      table_.replace(part.position, make_entry(part.first, part.count));
+      range.position = table_.insert(make_entry(range.first, range.count));
+    }
+    if (is_withheld) {
+      withheld_ranges_.push_back(part);
+    } else {
+      merge_range(part);
+    }
+  }
+}
+
+uint64_t BlockPool::count_withheld_blocks() const {
+  return std::transform_reduce(withheld_ranges_.begin(), withheld_ranges_.end(), uint64_t{0},
+                               std::plus(), std::mem_fn(&OwnedRange::count));
+}
+
+std::vector<OwnedRange> BlockPool::withdraw_withheld() {
+  std::vector<OwnedRange> withdrawn;
+  for (; !withheld_ranges_.empty() && withdrawn.size() < kMaxWithdrawnRanges;
+       withheld_ranges_.pop_back()) {
+    withdrawn.push_back(withheld_ranges_.back());
+  }
+  return withdrawn;
+}
+
+void BlockPool::apply_view(const View& view) {
+  if (withheld_blocks_.apply_view(view)) {
+    reconsider_withheld_ranges();
+  }
+}
+
+Task<> BlockPool::use_withheld_blocks() {
+  co_await withheld_blocks_.start_shortage();
+  reconsider_withheld_ranges();
+}
+
+void BlockPool::reconsider_withheld_ranges() {
+  for (const OwnedRange& range : std::exchange(withheld_ranges_, {})) {
+    claimed_ranges_.push_front({range});
+    quarantined_count_ += range.count;
+  }
+}
+
+// Metadata separates the groups, so adjacent ranges always belong to one group.
+void BlockPool::merge_range(OwnedRange range) {
   if (const auto next = ranges_.lower_bound(range.first + range.count);
       next != ranges_.begin() &&
       std::prev(next)->first + std::prev(next)->second.count > range.first) {

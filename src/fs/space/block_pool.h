@@ -8,6 +8,7 @@
 
 #include "format/block_checksum.h"
 #include "fs/space/slot_table.h"
+#include "fs/space/withheld_blocks.h"
 
 namespace rollfs {
 
@@ -52,7 +53,10 @@ class BlockPool {
   static constexpr size_t kMaxReservedEntryCount = 2048;
 
   BlockPool(Volume& volume, SlotTable& table)
-      : superblock_(volume.superblock), log_(volume.log), table_(table) {}
+      : superblock_(volume.superblock),
+        log_(volume.log),
+        table_(table),
+        withheld_blocks_(volume.get_loop()) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
@@ -60,10 +64,12 @@ class BlockPool {
   [[nodiscard]] bool has_settled_ranges() const;
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
+  [[nodiscard]] uint64_t count_withheld_blocks() const;
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
   // Returns how many entries of the slot table a checkpoint and withdraw() remove at least.
   [[nodiscard]] size_t get_returnable_entry_count() const {
-    return ranges_.size() - get_reserved_entry_count() + quarantine_.size();
+    return ranges_.size() - get_reserved_entry_count() + quarantine_.size() +
+           claimed_ranges_.size() + withheld_ranges_.size();
   }
   // True if further lasting reservations could congest the slot table.
   [[nodiscard]] bool has_fragmented_reservations() const {
@@ -93,9 +99,19 @@ class BlockPool {
 
   // Adds blocks that the slot table already lists.
   void add(OwnedRange range);
+  // The same, once the running transaction is durable. Only then does a replay know that this node
+  // may have been writing to them.
+  void add_claimed(OwnedRange range);
+  // Removes a batch of the withheld ranges. They stay listed in the slot table.
+  std::vector<OwnedRange> withdraw_withheld();
   // Removes a batch of ranges, to leave `keep_count` available blocks in at most
   // `max_fragment_count` ranges. They stay listed in the slot table.
   std::vector<OwnedRange> withdraw(uint64_t keep_count, size_t max_fragment_count);
+
+  void apply_view(const View& view);
+  [[nodiscard]] const WithheldBlocks& get_withheld_blocks() const { return withheld_blocks_; }
+  // Makes the withheld blocks available. See WithheldBlocks::start_shortage().
+  Task<> use_withheld_blocks();
 
  private:
   friend class Reservation;
@@ -105,11 +121,19 @@ class BlockPool {
     uint64_t sequence = 0;  // Of the transaction that freed it.
   };
 
+  struct ClaimedRange {
+    OwnedRange range;
+    WriteAheadLog::CommitMark mark;
+  };
+
   // An upper bound of the ranges that must stay in the pool to cover the reservations.
   [[nodiscard]] size_t get_reserved_entry_count() const {
     return std::min<size_t>(ranges_.size(), reserved_count_);
   }
   static SlotEntry make_entry(BlockNumber first, uint64_t count);
+  [[nodiscard]] bool has_durable_claim() const;
+  void merge_range(OwnedRange range);
+  void reconsider_withheld_ranges();
   void index_range(const OwnedRange& range);
   OwnedRange unindex_range(BlockNumber first);
   // Allocates `count` blocks at the start or at the end of `range`, which is not indexed.
@@ -125,6 +149,9 @@ class BlockPool {
   // Freed blocks keep their content until no replay can need it, either as the old state of an
   // uncommitted transaction or to verify a committed one.
   std::deque<QuarantinedRange> quarantine_;
+  std::deque<ClaimedRange> claimed_ranges_;
+  WithheldBlocks withheld_blocks_;
+  std::vector<OwnedRange> withheld_ranges_;
   uint64_t free_count_ = 0;
   uint64_t reserved_count_ = 0;
   uint64_t quarantined_count_ = 0;

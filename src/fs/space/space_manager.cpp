@@ -226,13 +226,21 @@ void SpaceManager::record_demand(UnitKind kind, bool is_growth) {
   }
 }
 
-// One claim at a time, because many small free ranges would overflow the slot table.
+// Claims few fragments, because many small free ranges would overflow the slot table.
 Task<Result<Reservation>> SpaceManager::reserve_up_to(uint64_t max_data_block_count) {
   const uint64_t count = max_data_block_count + kMetadataBlockCount;
   if (!has_units(UnitKind::kBlock, count) && blocks_.get_fragment_count() < kMaxFragmentCount / 4) {
     const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
     const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
-    CO_TRY(co_await claim_blocks(std::max(count, block_batch_size_), false));
+    // A commit for each group would write more than its bitmap.
+    for (uint64_t missing_count = std::max(count, block_batch_size_), claimed_count = 1;
+         missing_count > 0 && claimed_count > 0; missing_count -= claimed_count) {
+      claimed_count = CO_TRY(co_await claim_blocks(missing_count, false));
+      if (blocks_.get_returnable_entry_count() >= kMaxFragmentCount / 4) {
+        break;
+      }
+    }
+    CO_TRY(co_await volume_.log.commit());
   }
   if (must_return_reserve(SpacePriority::kGrowth)) {
     const LockGuard space_guard =
@@ -258,6 +266,18 @@ Task<Result<bool>> SpaceManager::is_reserve_low() {
                           kMaxOverwriteCount + kOverwriteMetadataCount);
 }
 
+Task<Result<bool>> SpaceManager::has_ample_space() {
+  const TimePoint now = volume_.get_loop().get_time();
+  if (!is_probably_full() && now >= ample_hint_expiry_) {
+    const int64_t free_count = CO_TRY(co_await read_free_block_count());
+    if (std::cmp_greater(free_count,
+                         volume_.view->members.size() * kMaxBatchesPerPool * block_batch_size_)) {
+      ample_hint_expiry_ = now + kFullHintDuration;
+    }
+  }
+  co_return !is_probably_full() && now < ample_hint_expiry_;
+}
+
 Task<Result<>> SpaceManager::limit_fragments(bool is_repeated) {
   if (!is_repeated && blocks_.get_returnable_entry_count() <= kMaxFreedRangeCount) {
     co_return {};
@@ -281,7 +301,7 @@ Task<Result<>> SpaceManager::limit_fragments(bool is_repeated) {
 }
 
 void SpaceManager::adopt_blocks(OwnedRange range) {
-  blocks_.add(range);
+  blocks_.add_claimed(range);
   holds_group_reserve_ = true;
 }
 
@@ -397,9 +417,15 @@ Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
   const TimePoint borrow_deadline = volume_.get_loop().get_time() + kBorrowTimeout;
   std::optional<TimePoint> deadline;
   while (true) {
+    const bool was_withholding = blocks_.get_withheld_blocks().is_withholding();
     Result<LockGuard> guard = co_await try_refill(kind, count, priority);
     if (guard || guard.error().code != ENOSPC) {
       co_return guard;
+    }
+    if (kind == UnitKind::kBlock &&
+        (was_withholding || blocks_.get_withheld_blocks().is_withholding())) {
+      co_await blocks_.use_withheld_blocks();
+      continue;
     }
     if (priority >= SpacePriority::kRemoval && volume_.get_loop().get_time() < borrow_deadline) {
       const int64_t free_count = CO_TRY(co_await read_free_block_count());
@@ -493,6 +519,9 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
     if (kind == UnitKind::kBlock) {
       result = co_await claim_blocks(may_use_reserve ? count : std::max(count, block_batch_size_),
                                      may_use_reserve);
+      if (result.value_or(0) > 0) {
+        CO_TRY(co_await volume_.log.commit());
+      }
     } else {
       std::vector<OwnedRange> records;
       result = co_await groups_.claim(
@@ -515,7 +544,8 @@ Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_r
   if (!may_use_reserve && volume_.get_loop().get_time() >= next_usage_check_) {
     const int64_t free_count = CO_TRY(co_await read_free_block_count());
     const auto pool_count =
-        static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count());
+        static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count() +
+                             blocks_.count_withheld_blocks());
     count = std::min<uint64_t>(count, std::max<int64_t>(free_count - pool_count, 0));
     if (std::cmp_greater(free_count, count + get_unreserved_block_count(volume_.superblock) / 16)) {
       next_usage_check_ = volume_.get_loop().get_time() + kUsageCheckInterval;
@@ -524,10 +554,10 @@ Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_r
   if (count == 0) {
     co_return 0;
   }
-  Result<uint64_t> claimed_count =
-      co_await groups_.claim({.count = count,
-                              .may_use_reserve = may_use_reserve,
-                              .accept_range = [this](OwnedRange range) { blocks_.add(range); }});
+  Result<uint64_t> claimed_count = co_await groups_.claim(
+      {.count = count,
+       .may_use_reserve = may_use_reserve,
+       .accept_range = [this](OwnedRange range) { blocks_.add_claimed(range); }});
   if (claimed_count.value_or(0) < count) {
     next_usage_check_ = TimePoint::min();
   }
@@ -547,7 +577,10 @@ Task<Result<int64_t>> SpaceManager::read_free_block_count() {
 
 Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_fragment_count) {
   CO_TRY(co_await volume_.log.wait_for_capacity());
-  const std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
+  std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
+  if (ranges.empty() && keep_count == 0) {
+    ranges = blocks_.withdraw_withheld();
+  }
   CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges,
                                   [this](OwnedRange range) { blocks_.add(range); }));
   co_return !ranges.empty();

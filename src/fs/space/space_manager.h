@@ -88,6 +88,8 @@ class SpaceManager : private LockHooks {
   Task<Result<>> check_free_space(uint64_t block_count);
   // True if a few more extent nodes would leave too little of the reserve for an overwrite.
   Task<Result<bool>> is_reserve_low();
+  // A hint that the volume has more free blocks than all pools can hold.
+  Task<Result<bool>> has_ample_space();
   // A hint that a reservation with kGrowth would fail, after a recall of all pools.
   [[nodiscard]] bool is_probably_full() const {
     return volume_.get_loop().get_time() < full_hint_expiry_;
@@ -158,6 +160,7 @@ class SpaceManager : private LockHooks {
   bool holds_space_lock_ = false;
   bool holds_group_reserve_ = false;  // The pool may contain blocks that kGrowth must not use.
   TimePoint full_hint_expiry_ = TimePoint::min();
+  TimePoint ample_hint_expiry_ = TimePoint::min();
   TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
   size_t waiting_reservation_count_ = 0;           // Of operations that wait for their admission.
   uint64_t recall_count_ = 0;

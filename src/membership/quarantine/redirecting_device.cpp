@@ -80,29 +80,11 @@ bool RedirectingDevice::is_redirected(DiskRange range) const {
   return !find_overlaps(redirections_, range).empty();
 }
 
-std::vector<DiskRange> RedirectingDevice::list_locations(DiskRange range) const {
-  std::vector<DiskRange> locations;
-  uint64_t offset = range.offset;
-  const auto add_part = [&](uint64_t location, uint64_t end) {
-    if (offset < end) {
-      locations.push_back({location, end - offset});
-      offset = end;
-    }
-  };
-  for (const Redirection& redirection : find_overlaps(redirections_, range)) {
-    add_part(offset, redirection.offset);
-    add_part(redirection.location + (offset - redirection.offset),
-             std::min(redirection.get_end(), range.get_end()));
-  }
-  add_part(offset, range.get_end());
-  return locations;
-}
-
 Task<Result<Buffer>> RedirectingDevice::read_parts(DiskRange range) {
   Buffer data = Buffer::allocate(range.size);
   MutableByteSpan output = data.get_mutable_span();
   std::vector<Task<Result<>>> reads;
-  for (const DiskRange& part : list_locations(range)) {
+  for (const DiskRange& part : list_locations(redirections_, range)) {
     reads.push_back(read_into(part.offset, output.first(part.size)));
     output = output.subspan(part.size);
   }
@@ -124,7 +106,7 @@ Task<Result<>> RedirectingDevice::write_parts(DiskRange range, const BufferList&
   }
   ByteReader reader(content);
   std::vector<Task<Result<>>> writes;
-  for (const DiskRange& part : list_locations(range)) {
+  for (const DiskRange& part : list_locations(redirections_, range)) {
     writes.push_back(
         disk_.write(part.offset, {Buffer::copy_from(reader.read_bytes(part.size))}, durability));
   }

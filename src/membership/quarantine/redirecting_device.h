@@ -36,8 +36,6 @@ class RedirectingDevice final : public ForwardingDevice {
 
   [[nodiscard]] bool is_moving(DiskRange range) const;
   [[nodiscard]] bool is_redirected(DiskRange range) const;
-  // Returns where the consecutive parts of `range` are.
-  [[nodiscard]] std::vector<DiskRange> list_locations(DiskRange range) const;
   Task<Result<Buffer>> read_parts(DiskRange range);
   Task<Result<>> read_into(uint64_t location, MutableByteSpan output);
   Task<Result<>> write_parts(DiskRange range, const BufferList& data, Durability durability);

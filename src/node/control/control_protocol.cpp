@@ -42,6 +42,8 @@ void add_view(Json& output, const View& view, NodeId self) {
   output["incarnation"] = self.incarnation;
   output["protocol_version"] = format_version(view.active_version);
   output["view_epoch"] = view.epoch;
+  output["withheld_range_count"] = view.quarantine.withheld_ranges.size();
+  output["redirection_count"] = view.quarantine.redirections.size();
   output["mastered_shard_count"] =
       std::ranges::count(view.shards, self.slot, &ShardAssignment::master);
   for (const Member& member : view.members) {
@@ -98,6 +100,8 @@ Json encode_status(const NodeStatus& status) {
                  {"mastered_shard_count", 0},
                  {"members", Json::array()},
                  {"recoveries", Json::array()},
+                 {"withheld_range_count", 0},
+                 {"redirection_count", 0},
                  {"orphan_count", status.filesystem.orphan_count},
                  {"lock_resource_count", status.locks.mastered_resource_count},
                  {"cached_lock_count", status.locks.cached_lock_count},

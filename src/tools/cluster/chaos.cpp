@@ -33,9 +33,16 @@ struct FaultKind {
   Result<> (*inject)(const ClusterDirectory& cluster, const Fault& fault);
   bool ends_processes = false;
   bool blocks_peers = false;  // A second fault of this kind would replace the first.
+  bool holds_write = false;   // The disk executes it after the recovery, before the next round.
 };
 
-constexpr std::array<FaultKind, 13> kFaultKinds{{
+template <PathFailure kFailure>
+Result<> hold_random_write(const ClusterDirectory& cluster, const Fault& fault) {
+  constexpr uint64_t kMaxSkipCount = 32;
+  return hold_write(cluster, fault.nodes[0], kFailure, fault.duration / 1ms % kMaxSkipCount);
+}
+
+constexpr std::array<FaultKind, 15> kFaultKinds{{
     {.name = "kill",
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,
@@ -106,6 +113,14 @@ constexpr std::array<FaultKind, 13> kFaultKinds{{
      .scope = FaultScope::kDisk,
      .inject = [](const auto& cluster,
                   const auto& /*fault*/) { return power_cycle_disk(cluster); }},
+    {.name = "repeat-write",
+     .scope = FaultScope::kOneNode,
+     .inject = hold_random_write<PathFailure::kFailover>,
+     .holds_write = true},
+    {.name = "hold-write",
+     .scope = FaultScope::kOneNode,
+     .inject = hold_random_write<PathFailure::kDiskLoss>,
+     .holds_write = true},
 }};
 
 // Locks the directory only during each step, so that `cluster down` can end a run.
@@ -128,8 +143,9 @@ class ChaosRun {
       const Result<> healing = heal_faults();
       TRY(injection ? healing : injection);
       TRY(wait_for_recovery());
-      write_event({{"event", "recovered"}});
+      write_event({{"event", "recovered"}, {"late_write_count", late_write_count_}});
       sleep_unless_ended(draw_duration(kMaxHealthyInterval));
+      TRY(release_held_writes());
     }
     return {};
   }
@@ -146,9 +162,11 @@ class ChaosRun {
     for (const NodeIndex index : targets_) {
       TRY(cluster.check_node_index(index));
     }
+    const bool may_hold_writes = TRY(tolerates_late_writes(cluster));
     for (const FaultKind& kind : kFaultKinds) {
-      const bool is_selected =
-          options_.fault_names.empty() || std::ranges::count(options_.fault_names, kind.name) > 0;
+      const bool is_selected = options_.fault_names.empty()
+                                   ? may_hold_writes || !kind.holds_write
+                                   : std::ranges::count(options_.fault_names, kind.name) > 0;
       if (is_selected && (!kind.blocks_peers || node_count_ > 1)) {
         kinds_.push_back(&kind);
       }
@@ -191,6 +209,7 @@ class ChaosRun {
                  {"fault", kind.name},
                  {"nodes", fault.nodes},
                  {"duration_ms", fault.duration / 1ms}});
+    has_held_writes_ |= kind.holds_write;
     if (kind.ends_processes) {
       stopped_nodes_.insert(stopped_nodes_.end(), fault.nodes.begin(), fault.nodes.end());
     }
@@ -205,6 +224,15 @@ class ChaosRun {
       // Reaps the nodes that an earlier round started.
     }
     return start_nodes(cluster, std::exchange(stopped_nodes_, {}), {});
+  }
+
+  Result<> release_held_writes() {
+    if (std::exchange(has_held_writes_, false)) {
+      const ClusterDirectory cluster = TRY(open_cluster());
+      const uint64_t write_count = TRY(release_writes(cluster));
+      late_write_count_ += write_count;
+    }
+    return {};
   }
 
   Result<> wait_for_recovery() const {
@@ -280,6 +308,8 @@ class ChaosRun {
   NodeIndexes targets_;
   std::vector<const FaultKind*> kinds_;
   NodeIndexes stopped_nodes_;
+  bool has_held_writes_ = false;
+  uint64_t late_write_count_ = 0;
 };
 
 }  // namespace

@@ -5,7 +5,8 @@
 #include <functional>
 
 #include "disk/control_client.h"
-#include "format/superblock.h"
+#include "disk/open_device.h"
+#include "membership/read_superblock.h"
 #include "node/control/control_client.h"
 #include "runtime/combinators.h"
 #include "runtime/reactor.h"
@@ -44,6 +45,12 @@ Task<Result<>> end_disk_faults(DiskControlClient& client, NodeIndexes indexes) {
     CO_TRY(co_await client.set_error_rate(0, label));
   }
   co_return {};
+}
+
+Task<Result<Superblock>> read_superblock_at(Environment environment, std::string url) {
+  const std::unique_ptr<BlockDevice> disk =
+      CO_TRY(co_await open_block_device(environment, url, {}));
+  co_return co_await read_superblock(*disk);
 }
 
 Result<> set_peer_filter(const ClusterDirectory& cluster, NodeIndex index,
@@ -166,6 +173,14 @@ Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailur
 
 Result<uint64_t> release_writes(const ClusterDirectory& cluster) {
   return send_disk_request<uint64_t>(cluster, std::mem_fn(&DiskControlClient::release_writes));
+}
+
+Result<bool> tolerates_late_writes(const ClusterDirectory& cluster) {
+  const std::string url = TRY(cluster.get_disk_url());
+  const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
+  const Superblock superblock =
+      TRY(reactor->run_for_result(read_superblock_at(reactor->get_environment(), url)));
+  return superblock.has_format_2;
 }
 
 Result<> grow_disk(ClusterDirectory& cluster, uint64_t size) {

@@ -34,6 +34,8 @@ Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailur
                     uint64_t skip_count);
 // Executes the held writes, and returns their number.
 Result<uint64_t> release_writes(const ClusterDirectory& cluster);
+// True if the volume has the disk format that makes held writes harmless.
+Result<bool> tolerates_late_writes(const ClusterDirectory& cluster);
 // Enlarges the disk, but not the volume on it.
 Result<> grow_disk(ClusterDirectory& cluster, uint64_t size);
 

@@ -1,0 +1,52 @@
+# Late writes
+
+## Problem
+
+Fencing assumed that PREEMPT AND ABORT ends every write of its victim, and the log assumed that a completed write has no copy in flight.
+`san-test.sh late-writes` holds one write in the backing store of LIO (Linux 6.1). With release 1.2.1:
+
+| Case | Result |
+|---|---|
+| `late-data` | The data of a fenced node overwrote an fsynced file of another node. fsck reported a clean volume |
+| `late-path` | A path failover, without an eviction, took an inode back by two fsynced appends. fsck found 2 problems |
+| `late-home` | The coordinator's preemption of its own key waited for the write. It was deposed after 15 s, the target deadlocked, and no replay followed the release |
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A barrier | In trials by a developer, a model, SYNCHRONIZE CACHE, COMPARE AND WRITE and LU RESET each succeeded while the write of a closing session was held. An ORDERED command never returned, and made another host's read hang |
+| COMPARE AND WRITE for every home write | LIO runs one per device at a time, of one sector |
+| Checksums alone | They turn a late data write into `EIO`. An old inode has a valid checksum |
+| Keep the dead node's log, and replay it again after a regression | It has the version of the late write, not the later ones |
+| Leave the dead node's blocks in its slot table | Needs no protocol, but does not cover the blocks of a repeated write, which any node can free |
+| Each writer redirects its own write | Entering, moving again and expiry each need their own protocol. It cannot cover a sector whose lock has moved on |
+| Write to a spare, and read the highest version | No copy at the start, but only for sectors with a version, and the end still needs one |
+| **The coordinator moves ranges behind a barrier** | Chosen. One operation serves all three, and needs no lock of the filesystem |
+
+Because a move needs no lock, a replay can redirect every sector that the log names, also those that are already at home. That closes the case
+in which a node dies between a repeated write and its report. Data is never moved: it is copy-on-write, so it suffices not to allocate it.
+
+## Which writes count as repeated
+
+A limit of 1 s for every write would flag ordinary load: 64 nodes with 16 MiB in flight each queue for 1 s on an array of 1 GB/s. The SCSI layer counts
+each failed command per path in `ioerr_cnt` (`scsi_complete()`), so a slow write counts only if that has changed, or if it has reached the
+command timeout. NVMe has no such counter, and keeps the 1 s.
+
+## No preemption of the coordinator's own key
+
+That preemption made LIO wait for the writes of open sessions. It stalls the coordinator's heartbeats, so a write of 15 s deadlocked the target. In the first
+version of `late-data`, it also hung an ordinary unmount while the write was held. Format 2 omits it.
+
+## When space is short
+
+| Option | Assessment |
+|---|---|
+| Fail the write | A failed metadata write ends the membership, and the replay then needs the same spare space. `ENOSPC` for an hour would be false, since `statfs` shows the blocks as free |
+| Wait for the expiry | An outage of up to an hour |
+| **End the oldest quarantines early, but none before 5 s** | Chosen. A longer minimum would add to the 28 s that two overlapping failures can take |
+
+## Preallocated blocks
+
+A write to an unwritten extent went in place, where no replay could know of it. Logging its range first costs a round trip, and the next writer still
+could not use those blocks. So such a write now takes blocks of the pool and frees the preallocated ones, unless the volume is nearly full.

@@ -1,0 +1,420 @@
+// Writes that the disk executes after their node is fenced, or after their repetition.
+#include "base/probe.h"
+#include "format/sector.h"
+#include "format/view_codec.h"
+#include "rpc/protocol_version.h"
+#include "sim_cluster/simulated_cluster.h"
+#include "support/result_matchers.h"
+
+namespace rollfs {
+namespace {
+
+using WriteSelector = std::function<bool(uint64_t offset, ByteSpan data)>;
+
+constexpr std::string_view kMarker = "LATE";
+constexpr size_t kCoordinator = 0;
+constexpr size_t kWriter = 1;
+constexpr size_t kBystander = 2;
+
+bool is_marked_data(uint64_t /*offset*/, ByteSpan data) {
+  return as_text(data).starts_with(kMarker);
+}
+
+bool is_view(uint64_t /*offset*/, ByteSpan data) { return as_text(data).starts_with("ROLLVIEW"); }
+
+uint64_t count_shortenings() { return std::map(get_probe_counts())["quarantine.shortened"]; }
+
+std::string make_marked_data() { return std::string(kMarker) + std::string(64 * kKiB, 'l'); }
+
+class LateWriteCluster {
+ public:
+  explicit LateWriteCluster(const SimulatedClusterOptions& options = {}) : cluster(options) {
+    EXPECT_OK(cluster.start_all_nodes());
+    file = get_node(kWriter).create_file("/file").value();
+    EXPECT_OK(get_node(kWriter).append_data(file, "0"));
+    cluster.advance_clock(3s);
+  }
+
+  SimulatedNode& get_node(size_t index) { return cluster.get_node(index); }
+  Quarantine get_quarantine(size_t index = kBystander) {
+    return get_node(index).get_status().view->quarantine;
+  }
+
+  // Selects a write of the inode of `file`, wherever that is redirected to.
+  [[nodiscard]] WriteSelector select_inode() const {
+    return [this](uint64_t /*offset*/, ByteSpan data) {
+      const uint64_t home = superblock.get_record_offset(file.number);
+      for (; !data.empty(); data = data.subspan(superblock.sector_size)) {
+        if (decode_metadata(data.first(superblock.sector_size), superblock.volume_id, home)) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+
+  void hold_write(size_t index, PathFailure failure, const WriteSelector& selects_write) {
+    disk.hold_write(get_node(index).get_host(),
+                    {failure, [this, index, selects_write](uint64_t offset, ByteSpan data) {
+                       return selects_write(offset, data) && held_indexes.insert(index).second;
+                     }});
+  }
+
+  // Returns the index of the node whose write the disk holds.
+  size_t wait_for_held_write() {
+    CHECK(cluster.get_simulator().run_until([&] { return !held_indexes.empty(); }, 2h));
+    return held_indexes.extract(held_indexes.begin()).value();
+  }
+
+  void kill_node_with_held_write() { get_node(wait_for_held_write()).kill(); }
+
+  // The node dies while the disk holds its write of marked data to `id`.
+  void lose_data_write(InodeId id) {
+    hold_write(kWriter, PathFailure::kDiskLoss, is_marked_data);
+    EXPECT_FALSE(get_node(kWriter).write_data(id, 0, make_marked_data()));
+    kill_node_with_held_write();
+    EXPECT_OK(cluster.wait_until_stable());
+  }
+
+  // The node dies while the disk holds the home write of an append to `file`.
+  void lose_inode_write() {
+    hold_write(kWriter, PathFailure::kDiskLoss, select_inode());
+    EXPECT_OK(get_node(kWriter).append_data(file, "1"));
+    kill_node_with_held_write();
+  }
+
+  void append_and_checkpoint(size_t index, std::string_view data) {
+    const InodeId id = get_node(index).open_file("/file").value();
+    EXPECT_OK(get_node(index).append_data(id, data));
+    get_node(index).close_file(id);
+    cluster.advance_clock(3s);
+  }
+
+  // Has the nodes use every block of their pools.
+  void write_filler_files(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) {
+      const std::string path = fmt::format("/filler{}", index);
+      expected_contents[path] = std::string(12 * kMiB, 'f');
+      EXPECT_OK(get_node(index).write_file(path, expected_contents[path]));
+    }
+  }
+
+  void restart_node(size_t index) {
+    disk.set_disk_lost(false, get_node(index).get_host());
+    ASSERT_OK(get_node(index).start());
+  }
+
+  // The late writes land when no node has anything cached.
+  void expect_intact_volume() {
+    ASSERT_OK(cluster.stop_all_nodes());
+    EXPECT_GT(disk.release_writes(), 0);
+    restart_node(kBystander);
+    for (const auto& [path, content] : expected_contents) {
+      EXPECT_TRUE(get_node(kBystander).read_file(path) == content) << path;
+    }
+    EXPECT_OK(cluster.run_fsck());
+  }
+
+  void expect_file_content(const std::string& content) {
+    expected_contents["/file"] = content;
+    expect_intact_volume();
+  }
+
+  SimulatedCluster cluster;
+  SimulatedDisk& disk = cluster.get_disk();
+  const Superblock& superblock = cluster.get_superblock();
+  InodeId file;
+  std::set<size_t> held_indexes;
+  std::map<std::string, std::string> expected_contents;
+};
+
+class LateWriteTest : public testing::TestWithParam<uint32_t>, public LateWriteCluster {
+ public:
+  LateWriteTest() : LateWriteCluster({.disk = {.sector_size = GetParam()}}) {}
+};
+
+TEST_P(LateWriteTest, DataOfAFencedNodeHitsNoOtherFile) {
+  lose_data_write(file);
+  write_filler_files({kCoordinator, kBystander});
+  expect_file_content("0");
+}
+
+TEST_P(LateWriteTest, FirstDataOfAFencedNodeHitsNoOtherFile) {
+  ASSERT_OK(get_node(kWriter).stop());
+  restart_node(kWriter);  // With an empty pool.
+  lose_data_write(get_node(kWriter).open_file("/file").value());
+  restart_node(kWriter);
+  write_filler_files({kCoordinator, kWriter, kBystander});
+  expect_file_content("0");
+}
+
+TEST_P(LateWriteTest, BlocksStayWithheldThroughAShutdown) {
+  lose_data_write(file);
+  ASSERT_OK(cluster.run_fsck());
+  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+    restart_node(index);
+  }
+  write_filler_files({kCoordinator, kWriter, kBystander});
+  expect_file_content("0");
+}
+
+TEST_P(LateWriteTest, DataOfAFencedNodeHitsNoPreallocatedBlock) {
+  SimulatedNode& writer = get_node(kWriter);
+  const InodeId id = writer.create_file("/preallocated").value();
+  ASSERT_OK(writer.run_task(
+      writer.get_mount().change_range(id, {.size = kMiB, .allocates_space = true})));
+  lose_data_write(id);
+  const std::string& content = expected_contents["/preallocated"] = std::string(kMiB, 'p');
+  ASSERT_OK(get_node(kBystander).open_file("/preallocated"));
+  ASSERT_OK(get_node(kBystander).write_data(id, 0, content));
+  expect_intact_volume();
+}
+
+TEST_P(LateWriteTest, HomeWriteOfAFencedNodeUndoesNoLaterChange) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, HomeWriteFromBeforeAColdStartUndoesNoLaterChange) {
+  lose_inode_write();
+  cluster.kill_all_nodes();
+  restart_node(kBystander);
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, RepeatedHomeWritesUndoNoLaterChange) {
+  for (const std::string_view data : {"1", "2"}) {  // The second one goes to spare space.
+    hold_write(kWriter, PathFailure::kFailover, select_inode());
+    append_and_checkpoint(kWriter, data);
+    wait_for_held_write();
+  }
+  append_and_checkpoint(kBystander, "3");
+  EXPECT_EQ(get_node(kWriter).get_status().rejoin_count, 0);
+  expect_file_content("0123");
+}
+
+TEST_P(LateWriteTest, RepeatedDataWriteHitsNoLaterOwnerOfItsBlocks) {
+  hold_write(kWriter, PathFailure::kFailover, is_marked_data);
+  ASSERT_OK(get_node(kWriter).write_file("/removed", make_marked_data()));
+  ASSERT_OK(get_node(kBystander).unlink_file("/removed"));
+  cluster.advance_clock(3s);
+  write_filler_files({kWriter, kBystander});
+  expect_intact_volume();
+}
+
+TEST_P(LateWriteTest, NodeDiesBeforeItReportsARepeatedWrite) {
+  hold_write(kWriter, PathFailure::kFailover, select_inode());
+  ASSERT_OK(get_node(kWriter).append_data(file, "1"));
+  cluster.advance_clock(500ms);
+  cluster.set_node_isolated(kWriter, true);
+  cluster.advance_clock(2s);
+  ASSERT_TRUE(get_quarantine().is_empty());
+  kill_node_with_held_write();
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, LateLogHeaderHidesNoEntryOfTheNextMemberOfItsSlot) {
+  const SlotIndex slot = get_node(kWriter).get_status().id->slot;
+  hold_write(kWriter, PathFailure::kDiskLoss, [&](uint64_t offset, ByteSpan /*data*/) {
+    return offset == superblock.get_log_offset(slot) ||
+           offset == superblock.get_slot_table_offset(slot) - kBlockSize;
+  });
+  ASSERT_OK(get_node(kWriter).append_data(file, "1"));
+  kill_node_with_held_write();
+  std::set<SlotIndex> used_slots;
+  while (!used_slots.contains(slot)) {
+    get_node(kWriter).kill();
+    ASSERT_OK(cluster.wait_until_stable());
+    restart_node(kWriter);
+    ASSERT_TRUE(used_slots.insert(get_node(kWriter).get_status().id->slot).second);
+  }
+  EXPECT_GT(used_slots.size(), 1) << "the slot was reused while others were free";
+  ASSERT_OK(get_node(kWriter).open_file("/file"));
+  ASSERT_OK(get_node(kWriter).append_data(file, "2"));
+  cluster.kill_all_nodes();
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, ViewOfADeposedCoordinatorHidesNoLaterView) {
+  for (const int restart_count : {0, 1}) {
+    LateWriteCluster other({.disk = {.sector_size = GetParam()}});
+    other.hold_write(kCoordinator, PathFailure::kDiskLoss, is_view);
+    other.get_node(kWriter).kill();
+    other.kill_node_with_held_write();
+    ASSERT_OK(other.cluster.wait_until_stable());
+    if (restart_count == 1) {  // Changes the copy to which the last view is written first.
+      other.restart_node(kCoordinator);
+    }
+    other.restart_node(kWriter);
+    ASSERT_OK(other.get_node(kWriter).write_file("/file", "new"));
+    other.cluster.kill_all_nodes();
+    other.expect_file_content("new");
+  }
+}
+
+TEST_P(LateWriteTest, CopyOfADeposedCoordinatorUndoesNoLaterChange) {
+  lose_inode_write();
+  hold_write(kCoordinator, PathFailure::kDiskLoss, select_inode());
+  kill_node_with_held_write();
+  ASSERT_TRUE(std::ranges::any_of(get_quarantine().redirections, &Redirection::is_moving));
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, RepeatedCopyUndoesNoLaterChange) {
+  lose_inode_write();
+  hold_write(kCoordinator, PathFailure::kFailover, select_inode());
+  wait_for_held_write();
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, WriteOfAFencedReplayerUndoesNoLaterChange) {
+  lose_inode_write();
+  int write_count = 0;  // The first one is the copy.
+  hold_write(kCoordinator, PathFailure::kDiskLoss, [&](uint64_t offset, ByteSpan data) {
+    return select_inode()(offset, data) && ++write_count == 2;
+  });
+  kill_node_with_held_write();
+  ASSERT_EQ(get_node(kBystander).get_status().view->recoveries.size(), 1);
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, MoveWaitsForAMemberWithoutItsView) {
+  hold_write(kWriter, PathFailure::kFailover, select_inode());
+  ASSERT_OK(get_node(kWriter).append_data(file, "1"));
+  cluster.set_node_isolated(kBystander, true);
+  cluster.advance_clock(4s);
+  EXPECT_TRUE(
+      std::ranges::any_of(get_quarantine(kCoordinator).redirections, &Redirection::is_moving));
+  cluster.set_node_isolated(kBystander, false);
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, LiveUpgradeKeepsTheRedirections) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  ASSERT_OK(get_node(kCoordinator).upgrade());
+  append_and_checkpoint(kCoordinator, "3");
+  expect_file_content("0123");
+}
+
+TEST_P(LateWriteTest, EveryNodeRepeatsItsWritesAfterAPauseOfTheDisk) {
+  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+    const std::string path = fmt::format("/own{}", index);
+    ASSERT_OK(get_node(index).write_file(path, "old"));
+    hold_write(index, PathFailure::kFailover, [&](uint64_t offset, ByteSpan /*data*/) {
+      return offset >= superblock.get_group_offset(0);
+    });
+  }
+  disk.pause_commands(60s);
+  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+    const std::string path = fmt::format("/own{}", index);
+    cluster.advance_clock(30s);
+    ASSERT_OK(get_node(index).write_file(path, expected_contents[path] = "newer"));
+    EXPECT_EQ(get_node(index).get_status().rejoin_count, 0);
+  }
+  EXPECT_EQ(held_indexes.size(), 3);
+  expect_intact_volume();
+}
+
+INSTANTIATE_TEST_SUITE_P(SectorSize, LateWriteTest, testing::Values(512, 4096));
+
+class QuarantineTest : public testing::Test, public LateWriteCluster {};
+
+TEST_F(QuarantineTest, EndsAfterOneHourOfWorkingDisk) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  disk.pause_commands(10min);
+  cluster.advance_clock(kQuarantineDuration + 9min);
+  EXPECT_GT(disk.release_writes(), 0);
+  EXPECT_FALSE(get_quarantine().redirections.empty());
+  cluster.advance_clock(2min);
+  EXPECT_TRUE(get_quarantine().redirections.empty());
+  EXPECT_EQ(get_node(kCoordinator).read_file("/file"), "012");
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(QuarantineTest, StartsAgainIfTheCopyHomeIsLost) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  disk.release_writes();
+  hold_write(kCoordinator, PathFailure::kDiskLoss, select_inode());
+  kill_node_with_held_write();
+  append_and_checkpoint(kBystander, "3");
+  cluster.advance_clock(1min);
+  expect_file_content("0123");
+}
+
+TEST_F(QuarantineTest, IsShortenedOldestFirstWhenManyEvictionsExhaustTheSpareSpace) {
+  const auto has_shortened = [count = count_shortenings()] { return count_shortenings() > count; };
+  for (int round = 0; !has_shortened(); ++round) {
+    ASSERT_LT(round, 100);
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_OK(get_node(kWriter).create_directory(fmt::format("/{}-{}", round, index)));
+    }
+    get_node(kWriter).kill();
+    ASSERT_OK(cluster.wait_until_stable());
+    restart_node(kWriter);
+  }
+  ASSERT_OK(get_node(kWriter).open_file("/file"));
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  cluster.advance_clock(5min);
+  expect_file_content("012");
+}
+
+TEST(QuarantineCapacityTest, LastMembersTakeTheSlotsWhoseTablesWereSpareSpace) {
+  SimulatedCluster cluster({.node_count = 8, .disk = {.sector_size = 4096}});
+  SimulatedNode& node = cluster.get_node(kWriter);
+  ASSERT_OK(cluster.get_node(kCoordinator).start());
+  const auto is_in_table = [&](const Redirection& redirection) {
+    return redirection.location >= cluster.get_superblock().get_log_offset(0);
+  };
+  size_t directory_count = 0;
+  ASSERT_OK(node.start());
+  while (std::ranges::none_of(node.get_status().view->quarantine.redirections, is_in_table)) {
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_OK(node.create_directory(fmt::format("/{}", directory_count++)));
+    }
+    node.kill();
+    ASSERT_OK(cluster.wait_until_stable());
+    ASSERT_OK(node.start());
+  }
+  ASSERT_OK(cluster.start_all_nodes());
+  EXPECT_EQ(cluster.get_node(7).list_directory("/").value().size(), directory_count);
+  EXPECT_OK(cluster.get_node(7).write_file("/file", "data"));
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST(QuarantineCapacityTest, WithheldBlocksCountAsFreeAndAreUsedLast) {
+  LateWriteCluster small({.disk = {.size = 64 * kMiB}});
+  SimulatedNode& node = small.get_node(kBystander);
+  const uint64_t free_count = node.get_space_usage().value().free_blocks;
+  small.lose_data_write(small.file);
+  EXPECT_EQ(node.get_space_usage().value().free_blocks, free_count);
+  const std::string content((free_count * kBlockSize) - (4 * kMiB), 'f');
+  ASSERT_OK(node.write_file("/most", content));
+  EXPECT_GT(small.disk.release_writes(), 0);
+  EXPECT_TRUE(small.get_node(kCoordinator).read_file("/most") == content);
+  EXPECT_OK(node.write_file("/rest", content.substr(0, (4 * kMiB) - (256 * kKiB))));
+  EXPECT_OK(small.cluster.run_fsck());
+}
+
+TEST(QuarantineFormatTest, Format1WithholdsBlocksUntilARollback) {
+  LateWriteCluster old({.format = 1});
+  old.lose_data_write(old.file);
+  old.write_filler_files({kCoordinator, kBystander});
+  EXPECT_TRUE(old.get_quarantine().redirections.empty());
+  ASSERT_OK(old.get_node(kBystander).change_version(kProtocol12));
+  EXPECT_EQ(old.get_quarantine(), Quarantine{});
+  old.expect_file_content("0");
+}
+
+}  // namespace
+}  // namespace rollfs
