@@ -7,6 +7,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 ## Design and storage
 
 - [metadata-and-replay](metadata-and-replay.md): Metadata in single sectors, and copy-on-write for everything else
+- [self-checking-log](self-checking-log.md): Commits in one round trip, and logs and slots that survive a damaged sector
 - [space-pools](space-pools.md): Allocation pools in the slot table, instead of held groups
 - [preallocation](preallocation.md): Unwritten extents for `fallocate`, and overwrites on a full volume
 - [fragmented-removal](fragmented-removal.md): A removal returns its own fragments before they fill the slot table

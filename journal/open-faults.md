@@ -15,7 +15,7 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 | **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md) |
 | **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
-| **Not reached:** damage that was analyzed, without an attempt | [`damaged_entry_and_copy_dropped`](bugs/damaged_entry_and_copy_dropped.md), [`replay_order_restores_old_file`](bugs/replay_order_restores_old_file.md), [`repair_misses_overwritten_block`](bugs/repair_misses_overwritten_block.md), [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md), [`repair_finds_discarded_files`](bugs/repair_finds_discarded_files.md), [`damaged_log_header_needs_outage`](bugs/damaged_log_header_needs_outage.md) |
+| **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md) |
 
 ## Bugs without a scenario
 
@@ -47,15 +47,16 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Damage and repair
 
-- A repair of the view records can lose a change of the protocol version.
-- A [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently. A damaged log header, or another entry without a copy,
+- Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data). Replay drops those entries, and only logs their inodes.
+- In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
-- An old disk image that is restored under live nodes corrupts the volume silently.
+- In format 2 that remains for a sector that leads to pending names and is damaged between the replay and the adoption. A table sector without a copy in the log leaks
+  its space until a repair.
+- An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, at the next checkpoint of a node that had changed something since the image.
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
-- The salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
+- In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) if its view is empty, or has a pending recovery or another release. It can then block the original.
-- A zeroed slot header fails the cold start with an error that does not mention `fsck`.
 
 ### Failures and rejoins
 

@@ -7,9 +7,9 @@ repair does not name it.
 
 **Cause.** No later entry shows that these were durable, and a power loss can tear both copies of an entry that was never acknowledged.
 
-**Fix.** None was built. Failing for two invalid copies would turn such a power loss into an outage, and would miss copies that were zeroed. A confirming
-entry only raises the number of sectors that must be damaged. The reused block needs checksums of file data.
+**Fix.** In format 2, [each sector checks itself](../self-checking-log.md), and the replay fails until a repair. Format 1 keeps the bug: failing for two invalid
+copies would turn a power loss into an outage.
 
-**Cost.** None.
+**Cost.** 24 bytes per sector of the log.
 
-**Test.** The expected failures `known_issues/damaged_entry_and_copy_dropped` and `known_issues/repair_misses_overwritten_block`.
+**Test.** The scenario `damaged_entry_and_copy_dropped`.

@@ -6,9 +6,8 @@
 
 **Cause.** The header has no copy, and only it has the identifier and the tail of the log.
 
-**Fix.** None was built. Without the tail, the entries of the ring cannot be shown to be complete. A second header needs a new format, because earlier releases would
-not update it.
+**Fix.** Format 2 has [a second header](../self-checking-log.md), and its ring states the tail. Format 1 cannot, because earlier releases would not update it.
 
-**Cost.** None.
+**Cost.** One more write at each mount, unmount and replay.
 
-**Test.** The scenario `known_issues/damaged_log_header_needs_outage`, an expected failure.
+**Test.** The scenario `damaged_log_header_needs_outage`.

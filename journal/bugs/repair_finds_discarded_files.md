@@ -6,8 +6,9 @@
 
 **Cause.** That growth leaves the valid records of the discarded history in the added groups.
 
-**Fix.** None. A live file looks the same after a stale bitmap and a damaged bucket, so dropping them could lose data.
+**Fix.** The repair erases and reports unnamed inodes that their group marks free. A live file looks the same after a stale bitmap and a damaged
+bucket, so that requires intact directories and logs, and no interrupted repair.
 
-**Cost.** None.
+**Cost.** A second scan if there are such inodes. A stale bucket together with a stale bitmap loses the file.
 
-**Test.** The scenario `known_issues/repair_finds_discarded_files`, an expected failure.
+**Test.** The scenario `repair_finds_discarded_files`.

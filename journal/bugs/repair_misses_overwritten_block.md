@@ -6,8 +6,8 @@
 
 **Cause:** Every log entry that freed or reused the block was [lost with its copy](damaged_entry_and_copy_dropped.md), so the metadata is consistent.
 
-**Fix:** None was built. Only checksums of file data, a new format, would show it.
+**Fix.** A freed block is reused only after a checkpoint, so the loss of the log leaves the old content intact.
 
-**Cost:** None.
+**Cost.** Freed blocks wait for up to 1 s instead of one commit.
 
-**Test:** `known_issues/repair_misses_overwritten_block.py`, an expected failure.
+**Test.** The scenario `repair_misses_overwritten_block`.

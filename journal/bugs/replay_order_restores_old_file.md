@@ -9,10 +9,10 @@ then had its first content, without an error.
 versions](replay_restores_stale_sector.md) then skips the newer log, which an earlier release applied in one order of
 the slots.
 
-**Fix:** Not built. A marker in the destroyed sector would race with the parallel replays of a cold start, and miss a
-crash of the creator alone. The log would have to record the first write of each home. The rule stays, since it covers
-every sector that had been used before.
+**Fix.** A pool logs each never-used record as free, at version 2, and writes it home. The rule for later versions then covers every record, also in
+a replay by 1.2.1. A direct home write was rejected, since a late copy of it could erase an inode. A checkpoint before the first move of a lock was rejected
+for records, since it adds a round trip to each handoff on a new volume. Bitmaps do use it.
 
-**Cost:** None.
+**Cost.** One commit and one home write per refill with never-used records.
 
-**Test:** `replay_order_restores_old_file`, an expected failure.
+**Test.** The scenario `replay_order_restores_old_file`.
