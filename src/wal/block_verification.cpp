@@ -76,16 +76,29 @@ Task<Result<bool>> verify_entry_blocks(LogLocation log, const LogEntry& entry,
     reads.push_back(verify_hashes(log, blocks, result));
   }
   CO_TRY(co_await run_all(log.loop, std::move(reads)));
-  if (result.has_checksum_mismatch || result.mismatched_blocks.size() != 1) {
-    co_return !result.has_checksum_mismatch && result.mismatched_blocks.empty();
+  if (result.has_checksum_mismatch) {
+    co_return false;
   }
-  const std::optional<DiskWrite> write = rebuild_sector(
-      result.mismatched_blocks.front(), result.syndrome, log.superblock.get_checksum_seed());
-  if (write) {
-    count_probe("wal.data_sector_rebuilt");
-    rebuilt_sectors.push_back(*write);
+  if (result.mismatched_blocks.size() == 1) {
+    if (const std::optional<DiskWrite> write =
+            rebuild_sector(result.mismatched_blocks.front(), result.syndrome,
+                           log.superblock.get_checksum_seed())) {
+      count_probe("wal.data_sector_rebuilt");
+      rebuilt_sectors.push_back(*write);
+      co_return true;
+    }
   }
-  co_return write.has_value();
+  // A torn block is readable.
+  for (const MismatchedBlock& block : result.mismatched_blocks) {
+    const Result<Buffer> content = co_await log.disk.read(block.number * kBlockSize, kBlockSize);
+    if (content) {
+      co_return false;
+    }
+    if (content.error().code != kErrorMedium) {
+      co_return Failure(content.error());
+    }
+  }
+  co_return true;
 }
 
 }  // namespace rollfs

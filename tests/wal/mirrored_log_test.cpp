@@ -288,6 +288,16 @@ TEST_P(MirroredLogTest, EntryWithADamagedHomeIsAppliedWithoutWritingItsBlocks) {
   }
 }
 
+TEST_P(MirroredLogTest, EntryWithUnreadableBlocksIsApplied) {
+  ASSERT_OK(commit_value(1));
+  crash_node();
+  const std::set<uint64_t> offsets{get_block_number(2) * kBlockSize,
+                                   get_block_number(3) * kBlockSize};
+  device_ = std::make_unique<BadSectorDevice>(std::move(device_), offsets, kErrorMedium);
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_value(), 1);
+}
+
 TEST_P(MirroredLogTest, InterruptedReplayStillRebuildsTheDataSector) {
   ASSERT_OK(commit_value(1));
   damage_byte(get_block_number(3) * kBlockSize);

@@ -78,7 +78,7 @@ std::vector<RecordClaim> RecordPool::claim_last(size_t count) {
 
 Task<Result<>> RecordPool::load_sector(RecordClaim& claim) {
   Result<SectorPtr> sector = co_await volume_.load_record(claim.get_number());
-  if (!sector && sector.error().code == kErrorCorrupt) {
+  if (!sector && (sector.error().code == kErrorCorrupt || sector.error().code == kErrorMedium)) {
     log_warning("overwriting the unused record {}: {}", claim.get_number(),
                 sector.error().to_string());
     sector = co_await volume_.log.replace_damaged_sector(
