@@ -1,12 +1,9 @@
 // The attributes that calls return while the kernel discards, limits or stores a reply.
 #include "fuse/attributes/attribute_tracker.h"
-#include "fuse/attributes/size_updater.h"
 #include "fuse/mounted_session.h"
 
 namespace rollfs {
 namespace {
-
-constexpr KernelInodeId kInode = 7;
 
 TEST(AttributeTrackerTest, ChangedAttributesNeedAProcessedReplyToALaterRequest) {
   fuse_attr attributes{.mode = S_IFREG | 0644};
@@ -59,32 +56,6 @@ TEST(AttributeTrackerTest, DirectoryLosesItsTimeoutOnlyForNewPermissions) {
   tracker.record_reply(attributes, 3);
   EXPECT_FALSE(tracker.has_stored_attributes());
   EXPECT_FALSE(tracker.has_stored_permissions());
-}
-
-Task<Result<bool>> raise_size(SizeUpdater& sizes, const Request& request) {
-  co_return co_await sizes.try_raise_size(request, /*size=*/10);
-}
-
-TEST(SizeUpdaterTest, UpdateIncludesTheInvalidationOfPages) {
-  const std::unique_ptr<Reactor> reactor = Reactor::create().value();
-  EventLoop& loop = reactor->get_environment().loop;
-  const FileDescriptor device(::open("/dev/null", O_WRONLY | O_CLOEXEC));
-  const FuseChannel channel(device.get());
-  const SharedState::Pointer state = SharedState::create().value();
-  state->inodes_with_pages.insert(kInode);
-  WorkerThreads workers(*reactor);
-  std::optional<SizeUpdater> sizes;
-  bool was_updating = false;
-  PageInvalidator pages(
-      loop, channel, workers, state->inodes_with_pages,
-      [&](KernelInodeId inode) { was_updating = sizes->is_updating(inode); },
-      [](KernelInodeId /*inode*/) { return false; });
-  sizes.emplace(loop, channel, workers, pages);
-  Request request;
-  request.header = {.opcode = FUSE_GETATTR, .unique = 1, .nodeid = kInode};
-  ASSERT_OK(reactor->run_for_result(raise_size(*sizes, request)));
-  EXPECT_TRUE(was_updating);
-  EXPECT_FALSE(sizes->is_updating(kInode));
 }
 
 class AttributeCoherenceTest : public MountedSession {

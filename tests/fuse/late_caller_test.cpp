@@ -86,6 +86,7 @@ class LateCallerTest : public MountedSession {
     while (session_->get_backlog().count > 0) {
       co_await yield_to_loop();
     }
+    filesystem_.get_file("file").data.resize(size);
     co_await session_->update_size(id, size, /*may_have_shrunk=*/false);
   }
 

@@ -11,6 +11,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kDrainPollInterval = 5ms;
+constexpr Duration kNarrowingTimeout = 20ms;
 // Exceeds what other nodes append while stop() runs.
 constexpr uint64_t kFinalSizeIncrement = kGiB;
 
@@ -19,29 +20,16 @@ uint32_t get_open_flags(const Request& request) {
   return request.get_argument<fuse_open_in>().flags;
 }
 
-// The reply to such a WRITE inflates the size again.
-bool is_inflated_append(const Request& request) {
-  return request.header.opcode == FUSE_WRITE &&
-         request.get_argument<fuse_write_in>().offset > kMaxFileSize;
-}
-
 }  // namespace
 
-OpenFileTracker::OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies,
-                                 WritablePages& writable_pages, std::function<bool()> is_draining,
-                                 std::function<void(KernelInodeId)> forget_inode)
-    : loop_(dependencies.loop),
-      channel_(dependencies.channel),
-      workers_(dependencies.workers),
-      pages_(dependencies.pages),
-      table_(dependencies.table),
-      sizes_(dependencies.sizes),
-      is_draining_(std::move(is_draining)),
+OpenFileTracker::OpenFileTracker(SizeUpdater& sizes, WritablePages& writable_pages,
+                                 dev_t device_number)
+    : services_(sizes.get_services()),
+      table_(services_.table),
+      sizes_(sizes),
       descriptors_(table_),
-      synchronizer_(dependencies, descriptors_),
-      intent_(dependencies.workers, sizes_, dependencies.device_number),
-      inflater_(dependencies, descriptors_, synchronizer_, std::move(forget_inode)),
-      size_guard_(dependencies, descriptors_, synchronizer_, inflater_, writable_pages) {}
+      intent_(services_.threads, sizes_, device_number),
+      size_guard_(sizes_, writable_pages) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
@@ -51,30 +39,31 @@ void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
 // sendfile() would report the end of a file without a request. It now needs a page, and fails. A
 // cached last page would supply zeros, so the pages go first.
 Task<> OpenFileTracker::stop() {
+  sizes_.stop();
   std::vector<std::pair<KernelInodeId, uint64_t>> sizes;
   for (const InodeId id : list_open_files()) {
     const KernelInodeId inode = table_.find_inode(id);
-    const uint64_t max_size = std::min(sizes_.get_state(inode).max_size, kMaxFileSize);
+    const uint64_t max_size = std::min(sizes_.get_state(inode).get_bounds().max, kMaxFileSize);
     sizes.emplace_back(inode, max_size + kFinalSizeIncrement);
   }
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([channel = channel_, sizes] {
-    for (const auto& [inode, size] : sizes) {
-      channel.invalidate_pages(inode, {0, FileRange::kEndOfFile});
-      channel.raise_size(inode, size);
-    }
-  });
+  const std::shared_ptr<WorkerThreads::Job> job =
+      services_.threads.start_job([channel = services_.channel, sizes] {
+        for (const auto& [inode, size] : sizes) {
+          channel.invalidate_pages(inode, {0, FileRange::kEndOfFile});
+          channel.raise_size(inode, size);
+        }
+      });
   co_await job->wait();
-  is_stopped_ = true;
 }
 
 bool OpenFileTracker::needs_preparation(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   if (request.header.opcode == FUSE_WRITE) {
     const uint64_t offset = request.get_argument<fuse_write_in>().offset;
-    if (request.is_append() || sizes_.get_state(inode).may_be_append_offset(offset)) {
+    if (request.is_append() || sizes_.may_be_append_offset(inode, offset)) {
       request.end_check = EndCheck::kNonBlocking;
     }
-    return false;
+    return inflater_.is_inflated_offset(inode, offset);
   }
   const bool is_relevant = request.header.opcode == FUSE_OPEN || request.is_truncation() ||
                            is_opening_copy_target(request);
@@ -95,10 +84,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
           co_await intent_.overrides_append_mode(request, table_.get_inode(inode).id.number)) {
     request.overrides_append_mode = *is_overridden;
   } else if ((write.flags & O_APPEND) != 0) {
-    request.overrides_append_mode = !sizes_.get_state(inode).may_be_append_offset(write.offset);
-  } else if (is_inflated_append(request)) {
-    request.overrides_append_mode =
-        sizes_.get_state(inode).is_inflated() || inflater_.get_inflation_time(inode) != TimePoint();
+    request.overrides_append_mode = !sizes_.may_be_append_offset(inode, write.offset);
   } else {
     request.end_check = EndCheck::kBlocking;
   }
@@ -120,24 +106,25 @@ bool OpenFileTracker::is_opening_copy_target(const Request& request) const {
 bool OpenFileTracker::must_wait_for_copy(const Request& request) {
   const KernelInodeId inode = request.opened_inode;
   return inode != 0 && (get_open_flags(request) & O_ACCMODE) == O_RDWR &&
-         table_.get_inode(inode).open_count > 0 && sizes_.get_state(inode).is_copying;
+         table_.get_inode(inode).open_count > 0 && sizes_.get_lock_history(inode).is_copy &&
+         sizes_.get_state(inode).has_unfinished_call();
 }
 
 Task<> OpenFileTracker::wait_for_copy(const Request& request) {
   const KernelInodeId inode = request.opened_inode;
-  const uint64_t request_count = sizes_.get_state(inode).locked_request_count;
-  while (must_wait_for_copy(request) && !is_draining_() &&
-         sizes_.get_state(inode).locked_request_count == request_count) {
+  const uint64_t request_count = sizes_.get_lock_history(inode).request_count;
+  while (must_wait_for_copy(request) && !services_.is_draining() &&
+         sizes_.get_lock_history(inode).request_count == request_count) {
     count_probe("fuse.open_waited_for_copy");
-    if (sizes_.get_state(inode).unanswered_locked_count > 0) {
-      co_await sleep_for(loop_, kDrainPollInterval);
-    } else if (!co_await sizes_.wait_for_locked_replies(inode)) {
-      break;
-    }
+    co_await sizes_.wait_for_locked_call(inode, services_.loop.get_time() + kDrainPollInterval);
   }
 }
 
 Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
+  if (request.header.opcode == FUSE_WRITE) {  // It would leave its position above kMaxFileSize.
+    count_probe("fuse.inflated_append_refused");
+    return make_error(EIO);
+  }
   if (request.header.opcode == FUSE_COPY_FILE_RANGE) {
     return make_error(EOPNOTSUPP);
   }
@@ -153,9 +140,6 @@ Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
   return and_then(use ? filesystem_->check_use(table_.get_inode(inode).id, *use) : Result<>(),
                   [this, &request, inode, use] {
                     begin_open(request, inode);
-                    if (use == ExclusiveUse::kWrite && sizes_.get_state(inode).is_inflated()) {
-                      return replace_inflated_size(inode);
-                    }
                     if (use == ExclusiveUse::kExecute) {
                       return and_then(programs_.check_content(*filesystem_, inode), [this, inode] {
                         return refresh_size(inode, /*may_have_shrunk=*/false);
@@ -183,55 +167,43 @@ Task<Result<>> OpenFileTracker::prepare_truncation(Request& request) {
 
 Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_shrunk) {
   return and_then(filesystem_->watch_size(table_.get_inode(inode).id),
-                  [this, inode, may_have_shrunk](std::optional<uint64_t> size) {
-                    if (size) {
-                      synchronizer_.start_update(inode, *size, may_have_shrunk);
+                  [this, inode, may_have_shrunk](std::optional<uint64_t> size) -> Task<Result<>> {
+                    const CachedSize& cached = sizes_.get_state(inode);
+                    if (!size || (cached.get_final_min_size() >= *size &&
+                                  (!may_have_shrunk || cached.get_bounds().max <= *size))) {
+                      return Result<>();
                     }
-                    const bool must_wait = size && synchronizer_.get_update_number(inode) != 0;
-                    return then(must_wait ? wait_in_request(inode) : Task<>(),
-                                [] { return Result<>(); });
+                    sizes_.change_state(inode, [&](CachedSize& state) {
+                      may_have_shrunk ? state.reset_goals(*size) : state.raise_to(*size);
+                    });
+                    return wait_in_request(inode, make_update_check(inode, *size, may_have_shrunk));
                   });
 }
 
-// An update counts as complete if its refetch has yielded to a later one. Other nodes can keep
-// invalidating a size.
-Task<Result<>> OpenFileTracker::replace_inflated_size(KernelInodeId inode) {
-  CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
-  while (sizes_.get_state(inode).is_inflated() &&
-         !(inflater_.was_invalidated(inode) && inflater_.can_inflate(inode)) &&
-         !sizes_.get_state(inode).is_unreachable && !is_draining_()) {
-    if (synchronizer_.get_update_number(inode) == 0) {
-      synchronizer_.start_refetch(inode);
-    }
-    co_await sleep_for(loop_, kDrainPollInterval);
+// The request that defers a lowering can be waiting for the node that waits for the update. No
+// other append starts before its reply.
+std::function<bool(const CachedSize&)> OpenFileTracker::make_update_check(KernelInodeId inode,
+                                                                          uint64_t size,
+                                                                          bool may_have_shrunk) {
+  return [=, count = sizes_.get_state(inode).get_lowering_count()](const CachedSize& state) {
+    return !state.is_raising_to(size) &&
+           (!may_have_shrunk || !state.is_lowering() || state.get_lowering_count() != count ||
+            state.is_lowering_deferred());
+  };
+}
+
+Task<Result<>> OpenFileTracker::wait_in_request(KernelInodeId inode,
+                                                std::function<bool(const CachedSize&)> is_updated) {
+  for (bool is_complete = false; !is_complete && !services_.is_draining();) {
+    is_complete = co_await sizes_.wait_for_state(inode, is_updated,
+                                                 services_.loop.get_time() + kDrainPollInterval);
   }
-  co_await wait_in_request(inode);
   co_return {};
-}
-
-// A cached last page would supply zeros beyond the end of the file.
-Task<> OpenFileTracker::drop_pages_before_inflation(KernelInodeId inode) {
-  while (pages_.has_pages(inode)) {
-    sizes_.get_state(inode).raise_max_size(kMaxFileSize + 1);
-    co_await pages_.invalidate_pages(inode);
-    if (sizes_.get_state(inode).is_inflated()) {
-      break;
-    }
-  }
-}
-
-Task<> OpenFileTracker::wait_in_request(KernelInodeId inode) {
-  const uint64_t update_number = synchronizer_.get_update_number(inode);
-  bool is_complete = update_number == 0;
-  while (!is_complete && !is_draining_()) {
-    is_complete = co_await synchronizer_.wait_for_update(inode, update_number,
-                                                         loop_.get_time() + kDrainPollInterval);
-  }
 }
 
 bool OpenFileTracker::may_load_mapped_library(const Request& request) const {
   const KernelInodeId inode = request.header.nodeid;
-  return request.header.opcode == FUSE_OPEN && pages_.has_pages(inode) &&
+  return request.header.opcode == FUSE_OPEN && services_.pages.has_pages(inode) &&
          may_load_library(request, table_.get_inode(inode));
 }
 
@@ -248,29 +220,17 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
     return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
-  if (inode == 0 || is_abandoned) {
-    return inode != 0 && descriptors_.get_counts(inode).total > 0;
-  }
-  if (is_inflated_append(request)) {
-    return pages_.has_pages(inode);
-  }
-  // The write has followed that of another node, whose size this node may not have been sent.
-  const std::optional<uint64_t> size =
-      request.header.opcode == FUSE_WRITE ? find_latest_size(inode) : std::nullopt;
-  if (size > get_extended_size(request, reply) && sizes_.needs_update(inode, *size)) {
-    synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/false);
-    return synchronizer_.get_update_number(inode) != 0;
-  }
-  return false;
+  return is_abandoned && inode != 0 && descriptors_.get_counts(inode).total > 0;
 }
 
 // The change has taken effect, so a failure to read the size must not fail the request.
-Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is_abandoned) {
+Task<> OpenFileTracker::complete_request(Request& request, Reply& reply) {
   if (must_wait_for_copy(request)) {
     co_await wait_for_copy(request);
   }
   if (request.header.opcode == FUSE_OPEN) {
-    if (may_load_mapped_library(request) && co_await is_called_by_loader(workers_, request)) {
+    if (may_load_mapped_library(request) &&
+        co_await is_called_by_loader(services_.threads, request)) {
       enable_page_cache(reply);
     }
     co_return;
@@ -279,63 +239,47 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, bool is
     const Result<std::optional<uint64_t>> size =
         co_await filesystem_->watch_size(table_.get_inode(request.entry_inode).id);
     created->entry.attr.size = size.value_or(std::nullopt).value_or(created->entry.attr.size);
-  } else if (is_abandoned) {
-    std::ignore = co_await refresh_size(find_resized_inode(request), /*may_have_shrunk=*/true);
-  } else if (is_inflated_append(request)) {
-    co_await drop_pages_before_inflation(request.header.nodeid);
   } else {
-    co_await wait_in_request(request.header.nodeid);
+    std::ignore = co_await refresh_size(find_resized_inode(request), /*may_have_shrunk=*/true);
   }
 }
 
-void OpenFileTracker::correct_reply(Request& request, Reply& reply) {
+void OpenFileTracker::correct_reply(Request& request, Reply& reply, KernelInodeId reply_inode) {
   if (const KernelInodeId inode = std::exchange(request.opened_inode, 0)) {
     descriptors_.confirm_open(inode);
-    if (auto* created = std::get_if<CreateReply>(&reply.body)) {
-      created->entry.attr.size = find_latest_size(inode).value_or(created->entry.attr.size);
-    } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
+    if (request.header.opcode == FUSE_OPEN &&
+        get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
       enable_page_cache(reply);
-    } else if (get_file_use(get_open_flags(request)) == ExclusiveUse::kWrite &&
-               descriptors_.get_counts(inode).writable == 1) {
-      sizes_.get_state(inode).reset_append_offsets();  // No append has an offset yet.
     }
-  } else if (request.header.opcode == FUSE_SETATTR || request.header.opcode == FUSE_LINK) {
-    // The kernel stores this size even if an update has overtaken the reply.
-    uint64_t& size = find_attributes(reply)->size;
-    size = find_latest_size(find_resized_inode(request)).value_or(size);
   }
+  size_guard_.correct_reply(request, reply, reply_inode);
 }
 
 void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
                                    KernelInodeId reply_inode) {
-  if (const auto* created = reply != nullptr ? std::get_if<CreateReply>(&reply->body) : nullptr) {
-    sizes_.record_creation(reply_inode, request.header.pid, created->entry.attr.size);
+  if (reply != nullptr) {
+    if (std::holds_alternative<CreateReply>(reply->body)) {
+      handle_count_change(reply_inode);  // The state of a new inode begins with the reply.
+    }
+    size_guard_.record_reply(request, *reply, reply_inode);
+  } else if (request.header.opcode == FUSE_WRITE) {
+    intent_.record_failed_write(request);
+    sizes_.change_state(request.header.nodeid, &CachedSize::record_failed_write);
   }
   sizes_.end_request(request);
-  const KernelInodeId inode = find_resized_inode(request);
-  if (inode == 0) {
-    return;
-  }
-  const auto* attributes = reply != nullptr ? std::get_if<fuse_attr_out>(&reply->body) : nullptr;
-  synchronizer_.record_locked_reply(
-      inode, attributes != nullptr ? std::optional(attributes->attr.size) : std::nullopt);
   if (request.is_append()) {
-    inflater_.record_appender(inode, request.header.pid);
+    inflater_.record_appender(request.header.nodeid);
   }
-  if (reply == nullptr) {
-    if (request.header.opcode == FUSE_WRITE) {
-      intent_.record_failed_write(request);
+}
+
+void OpenFileTracker::handle_count_change(KernelInodeId inode) {
+  const OpenCounts counts = descriptors_.get_counts(inode);
+  sizes_.change_state(inode, [&](CachedSize& state) {
+    if (counts.total > 0 && !state.is_open() && !state.is_exact(state.get_bounds().min)) {
+      services_.channel.invalidate_attributes(inode);  // Discards the unguarded replies.
     }
-    if (request.header.opcode == FUSE_WRITE || request.is_truncation()) {
-      sizes_.get_state(inode).reset_append_offsets();
-    }
-  } else if (is_inflated_append(request)) {
-    synchronizer_.start_forced_update(inode);  // The next append would undo a refetch.
-  } else if (const std::optional<uint64_t> size = find_latest_size(inode);
-             size && *size < get_extended_size(request, *reply)) {
-    // Another node has shrunk the file during the request.
-    synchronizer_.start_update(inode, *size, /*may_have_shrunk=*/true);
-  }
+    state.set_descriptors(counts.total > counts.write_only, counts.writable > 0);
+  });
 }
 
 void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
@@ -343,8 +287,9 @@ void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
   const uint32_t flags = get_open_flags(request);
   descriptors_.begin_open(inode, flags);
   programs_.handle_count_change(inode);
+  handle_count_change(inode);
   if ((flags & O_APPEND) != 0 && get_file_use(flags) == ExclusiveUse::kWrite) {
-    inflater_.record_appender(inode, request.header.pid);
+    inflater_.record_appender(inode);
   }
 }
 
@@ -362,11 +307,11 @@ void OpenFileTracker::record_release(KernelInodeId inode, uint32_t flags) {
 
 void OpenFileTracker::record_close(KernelInodeId inode) {
   programs_.handle_count_change(inode);
+  handle_count_change(inode);
   if (descriptors_.get_counts(inode).total > 0) {
     return;
   }
-  synchronizer_.record_close(inode);
-  sizes_.get_state(inode).is_unreachable = false;
+  size_guard_.record_close(inode);
   inflater_.record_close(inode);
   intent_.erase_inode(inode);
   if (filesystem_ != nullptr) {
@@ -374,22 +319,49 @@ void OpenFileTracker::record_close(KernelInodeId inode) {
   }
 }
 
-std::optional<uint64_t> OpenFileTracker::find_latest_size(KernelInodeId inode) const {
-  return filesystem_->find_latest_size(table_.get_inode(inode).id);
-}
-
 Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
   const KernelInodeId inode = table_.find_inode(id);
-  if (is_stopped_ || descriptors_.get_counts(inode).total == 0) {
+  if (descriptors_.get_counts(inode).total == 0) {
     co_return;
   }
-  if (!sizes_.needs_update(inode, size)) {
-    channel_.invalidate_attributes(inode);  // Discards the replies that have an earlier size.
+  if (may_have_shrunk) {
+    sizes_.record_truncation(inode);
   }
-  synchronizer_.start_update(inode, size, may_have_shrunk);
-  if (const uint64_t update_number = synchronizer_.get_update_number(inode)) {
-    co_await synchronizer_.wait_for_update(inode, update_number);
+  sizes_.change_state(inode, [&](CachedSize& state) {
+    if (may_have_shrunk) {
+      state.reset_goals(size);
+    } else if (size > state.get_final_min_size()) {
+      state.raise_to(size);
+    }
+  });
+  co_await sizes_.wait_for_state(inode, make_update_check(inode, size, may_have_shrunk));
+  // Until an append can no longer have the old size, a write at that offset is ambiguous.
+  if (descriptors_.get_counts(inode).total > 0 &&
+      sizes_.get_state(inode).has_outdated_append_offsets()) {
+    sizes_.change_state(inode, &CachedSize::request_lock_pass);
+    co_await sizes_.wait_for_state(inode, std::not_fn(&CachedSize::has_outdated_append_offsets),
+                                   services_.loop.get_time() + kNarrowingTimeout);
   }
+}
+
+void OpenFileTracker::restore_counts(KernelInodeId inode, OpenCounts counts) {
+  descriptors_.restore_counts(inode, counts);
+}
+
+void OpenFileTracker::inherit_files() {
+  for (const InodeId id : list_open_files()) {
+    handle_count_change(table_.find_inode(id));
+  }
+}
+
+void OpenFileTracker::recover_files() {
+  inherit_files();
+  inflater_.recover_files();
+}
+
+void OpenFileTracker::restore_state(SnapshotReader& reader) {
+  descriptors_.restore_state(reader);
+  inherit_files();
 }
 
 }  // namespace rollfs

@@ -10,10 +10,7 @@ namespace rollfs {
 
 class OpenFileTracker {
  public:
-  // While `is_draining` returns true, no request starts, so none may wait for another.
-  OpenFileTracker(const SizeSynchronizer::Dependencies& dependencies, WritablePages& writable_pages,
-                  std::function<bool()> is_draining,
-                  std::function<void(KernelInodeId)> forget_inode);
+  OpenFileTracker(SizeUpdater& sizes, WritablePages& writable_pages, dev_t device_number);
 
   ProgramGuard& get_program_guard() { return programs_; }
   [[nodiscard]] const ProgramGuard& get_program_guard() const { return programs_; }
@@ -34,11 +31,11 @@ class OpenFileTracker {
   [[nodiscard]] bool needs_preparation(Request& request);
   Task<Result<>> prepare_request(Request& request);
   [[nodiscard]] bool needs_completion(Request& request, const Reply& reply, bool is_abandoned);
-  Task<> complete_request(Request& request, Reply& reply, bool is_abandoned);
+  Task<> complete_request(Request& request, Reply& reply);
   // Follows a request that has failed with kErrorNotAtEnd. After a success it is executed again.
   Task<Result<>> resolve_append_mode(Request& request);
   // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
-  void correct_reply(Request& request, Reply& reply);
+  void correct_reply(Request& request, Reply& reply, KernelInodeId reply_inode);
   // Call it after the reply. `reply` is null for an error, and otherwise about `reply_inode`.
   void record_reply(const Request& request, const Reply* reply, KernelInodeId reply_inode);
   // The kernel does not get the descriptor that `request` has opened, if any.
@@ -56,11 +53,11 @@ class OpenFileTracker {
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk);
 
   // Sets the counts other than the total, which is KernelInode::open_count.
-  void restore_counts(KernelInodeId inode, OpenCounts counts) {
-    descriptors_.restore_counts(inode, counts);
-  }
+  void restore_counts(KernelInodeId inode, OpenCounts counts);
+  // Call it after a crash, once all counts are restored.
+  void recover_files();
   void save_state(SnapshotWriter& writer) const { descriptors_.save_state(writer); }
-  void restore_state(SnapshotReader& reader) { descriptors_.restore_state(reader); }
+  void restore_state(SnapshotReader& reader);
 
  private:
   Task<Result<>> prepare_open(Request& request);
@@ -71,27 +68,24 @@ class OpenFileTracker {
   [[nodiscard]] bool may_load_mapped_library(const Request& request) const;
   void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);
-  [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
+  void handle_count_change(KernelInodeId inode);
+  void inherit_files();
   Task<Result<>> refresh_size(KernelInodeId inode, bool may_have_shrunk);
-  Task<Result<>> replace_inflated_size(KernelInodeId inode);
-  Task<> drop_pages_before_inflation(KernelInodeId inode);
-  Task<> wait_in_request(KernelInodeId inode);
+  [[nodiscard]] std::function<bool(const CachedSize&)> make_update_check(KernelInodeId inode,
+                                                                         uint64_t size,
+                                                                         bool may_have_shrunk);
+  Task<Result<>> wait_in_request(KernelInodeId inode,
+                                 std::function<bool(const CachedSize&)> is_updated);
 
-  EventLoop& loop_;
-  FuseChannel channel_;
-  WorkerThreads& workers_;
-  PageInvalidator& pages_;
+  const SizeUpdater::Dependencies& services_;
   InodeTable& table_;
   SizeUpdater& sizes_;
-  std::function<bool()> is_draining_;
   Filesystem* filesystem_ = nullptr;
-  bool is_stopped_ = false;
   DescriptorCounts descriptors_;
   ProgramGuard programs_{table_, descriptors_};
-  SizeSynchronizer synchronizer_;
   CallerIntent intent_;
-  SizeInflater inflater_;
   ReplySizeGuard size_guard_;
+  SizeInflater inflater_{sizes_, descriptors_, size_guard_};
 };
 
 }  // namespace rollfs

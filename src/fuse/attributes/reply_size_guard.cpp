@@ -1,46 +1,197 @@
 #include "fuse/attributes/reply_size_guard.h"
 
+#include <linux/falloc.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/probe.h"
 #include "fuse/caller/thread_status.h"
 #include "fuse/protocol/reply_body.h"
-#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {
 
-constexpr Duration kUnstableSizePollInterval = 2ms;
+constexpr Duration kHolderPollInterval = 2ms;
 constexpr Duration kLaterReadPollInterval = 200us;
-constexpr Duration kRefetchPinTimeout = 20ms;
-constexpr Duration kMaxAttemptDuration = 250ms;
-constexpr Duration kRefetchTimeout = 3s;
+// No timeout counts as a proof that a caller has finished.
+constexpr Duration kReportDelayTimeout = 100ms;
+constexpr Duration kCallerDelayTimeout = 100ms;
+constexpr Duration kBlockedHolderTimeout = 1s;
+constexpr Duration kPinTimeout = 1s;
 
 KernelInodeId get_reply_inode(const Request& request) {
   return request.entry_inode != 0 ? request.entry_inode : request.header.nodeid;
 }
 
-// Gives the caller of a READ time to use its page. Its next READ can be waiting for this pin.
-Task<> delay_unpinning(EventLoop& loop, [[maybe_unused]] WritablePages::ReplyPin pin) {
-  constexpr Duration kPageUseDuration = 1ms;
-  co_await sleep_for(loop, kPageUseDuration);
+uint64_t get_data_end(const Request& request, const Reply& reply) {
+  return request.get_argument<fuse_read_in>().offset + get_total_size(reply.data);
+}
+
+// Returns the size to which the kernel extends the file after `reply`, or 0.
+uint64_t get_extended_size(const Request& request, const Reply& reply) {
+  if (request.header.opcode == FUSE_FALLOCATE) {
+    const auto range = request.get_argument<fuse_fallocate_in>();
+    return (range.mode & FALLOC_FL_KEEP_SIZE) != 0 ? 0 : range.offset + range.length;
+  }
+  const uint32_t size = std::get<fuse_write_out>(reply.body).size;
+  const uint64_t offset = request.header.opcode == FUSE_WRITE
+                              ? request.get_argument<fuse_write_in>().offset
+                              : request.get_argument<fuse_copy_file_range_in>().off_out;
+  return size == 0 ? 0 : offset + size;
 }
 
 }  // namespace
 
-bool ReplySizeGuard::has_unannounced_changes(KernelInodeId inode) const {
-  return inflater_.was_invalidated(inode) &&
-         !filesystem_->find_latest_size(table_.get_inode(inode).id);
+ReplySizeGuard::SizeUse ReplySizeGuard::classify_reply(const Request& request, const Reply& reply) {
+  const uint32_t opcode = request.header.opcode;
+  const fuse_attr* attributes = find_attributes(reply);
+  if (attributes == nullptr) {
+    if (request.is_page_read()) {
+      return SizeUse::kReadsPages;
+    }
+    return find_resized_inode(request) != 0 ? SizeUse::kExtends : SizeUse::kNone;
+  }
+  if (!S_ISREG(attributes->mode)) {
+    return SizeUse::kNone;
+  }
+  const bool is_refetch =
+      opcode == FUSE_GETATTR && request.is_from_job(WorkerJobKind::kRefreshAttributes) &&
+      !reply.has_outdated_size && sizes_.get_state(request.header.nodeid).accepts_refetch_reply() &&
+      !sizes_.was_truncated(request.header.nodeid, request.truncation_count);
+  return opcode == FUSE_SETATTR || opcode == FUSE_LINK || opcode == FUSE_CREATE || is_refetch
+             ? SizeUse::kSets
+             : SizeUse::kReports;
 }
 
-bool ReplySizeGuard::blocks_refetch(const Request& request) {
+std::optional<uint64_t> ReplySizeGuard::find_latest_size(KernelInodeId inode) const {
+  return filesystem_->find_latest_size(table_.get_inode(inode).id);
+}
+
+Task<Result<Attributes>> ReplySizeGuard::read_attributes(KernelInodeId inode) {
+  const InodeId id = table_.get_inode(inode).id;
+  CO_TRY(co_await filesystem_->watch_size(id));  // Updates the result of find_latest_size().
+  co_return co_await filesystem_->get_attributes(id);
+}
+
+Task<Result<>> ReplySizeGuard::start_lowering(KernelInodeId inode) {
+  count_probe("fuse.size_lowered_before_reply");
+  const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
+  sizes_.change_state(inode, [size](CachedSize& state) { state.lower_to(size); });
+  co_return {};
+}
+
+Task<bool> ReplySizeGuard::wait_for_lowering(KernelInodeId inode, TimePoint deadline) {
+  return sizes_.wait_for_state(
+      inode,
+      [count = sizes_.get_state(inode).get_lowering_count()](const CachedSize& state) {
+        return !state.is_lowering() || state.get_lowering_count() != count;
+      },
+      deadline);
+}
+
+// The holder of the directory's lock can be waiting for the lock of `inode`, and so for this reply.
+// After the timeout, CachedSize restores `size` once that caller has finished.
+Task<bool> ReplySizeGuard::wait_for_creation(KernelInodeId inode, uint64_t size) {
+  return sizes_.get_state(inode).may_creation_undo(size)
+             ? sizes_.wait_for_callers(inode, loop_.get_time() + kBlockedHolderTimeout)
+             : Task<bool>(true);
+}
+
+// For a request that holds the kernel's lock on `inode`.
+Task<Result<>> ReplySizeGuard::lower_under_lock(KernelInodeId inode) {
+  const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
+  sizes_.change_state(inode, [size](CachedSize& state) {
+    state.lower_to(size);
+    state.allow_refetch();
+  });
+  co_await wait_for_lowering(inode);
+  co_await sizes_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
+  co_return {};
+}
+
+bool ReplySizeGuard::blocks_size_change(const Request& request) {
   if (request.is_page_read()) {
-    return lowering_callers_.contains(request.header.nodeid);
+    return sizes_.get_state(request.header.nodeid).is_waiting_for_caller();
   }
-  const KernelInodeId inode = find_resized_inode(request);
-  return inode != 0 && sizes_.get_state(inode).is_size_unstable &&
-         (pages_.has_pending_read(inode) || lowering_callers_.contains(inode));
+  const KernelInodeId inode = find_locked_inode(request);
+  return inode != 0 && (sizes_.get_state(inode).is_lowering() ||
+                        (sizes_.get_state(inode).is_unstable() && pages_.has_pending_read(inode)));
+}
+
+// The next holder of the lock can be an append. See SizeInflater.
+bool ReplySizeGuard::would_expose_inflation(const Request& request) {
+  const KernelInodeId inode = find_locked_inode(request);
+  return inode != 0 && sizes_.get_state(inode).is_inflated() &&
+         !sizes_.get_state(inode).is_unstable();
+}
+
+Task<> ReplySizeGuard::remove_inflation(const Request& request) {
+  if (would_expose_inflation(request)) {
+    std::ignore = co_await lower_under_lock(find_locked_inode(request));
+  }
+}
+
+bool ReplySizeGuard::needs_preparation(const Request& request, const Result<Reply>& reply) {
+  if (would_expose_inflation(request)) {
+    return true;
+  }
+  switch (reply ? classify_reply(request, *reply) : SizeUse::kNone) {
+    case SizeUse::kReadsPages:
+      return true;
+    case SizeUse::kReports:
+      return reports_larger_size(request, *reply) || reports_smaller_size(request, *reply);
+    case SizeUse::kSets:
+      return !can_set_size(request, *reply);
+    case SizeUse::kExtends:
+      return get_size_before_extension(request, *reply) > 0 ||
+             extends_beyond_end(request, *reply) ||
+             sizes_.get_state(find_resized_inode(request)).has_pending_creation();
+    case SizeUse::kNone:
+      break;
+  }
+  return false;
+}
+
+Task<bool> ReplySizeGuard::prepare_reply(Request& request, Result<Reply>& reply,
+                                         WritablePages::Access& access) {
+  if (!reply || classify_reply(request, *reply) != SizeUse::kSets) {
+    co_await remove_inflation(request);
+  }
+  Result<bool> can_send = true;
+  switch (reply ? classify_reply(request, *reply) : SizeUse::kNone) {
+    case SizeUse::kReadsPages:
+      can_send = co_await prepare_page_read(request, *reply, access);
+      break;
+    case SizeUse::kReports:
+      can_send = co_await prepare_report(request, *reply);
+      break;
+    case SizeUse::kSets:
+      co_await prepare_setting(request, *reply, access);
+      break;
+    case SizeUse::kExtends:
+      co_await prepare_extension(request, *reply);
+      break;
+    case SizeUse::kNone:
+      break;
+  }
+  if (!can_send) {
+    reply = Failure(can_send.error());
+  }
+  co_return can_send.value_or(true);
+}
+
+// Without the worker, only the reply itself can lower the size.
+bool ReplySizeGuard::ends_below_cached_size(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  const uint64_t end = get_data_end(request, reply);
+  const CachedSize& state = sizes_.get_state(inode);
+  if (get_total_size(reply.data) == request.get_argument<fuse_read_in>().size ||
+      state.get_bounds().max <= end || !state.is_open() || state.is_unreachable()) {
+    return false;
+  }
+  // A write drops its pages before it extends the size, and the READ blocks that.
+  return !state.exceeds_only_by_extension(end) || state.is_locked() ||
+         !may_wait_for_page_lock(sizes_.get_lock_history(inode).thread_id);
 }
 
 bool ReplySizeGuard::has_later_read(const Request& request) const {
@@ -51,204 +202,106 @@ bool ReplySizeGuard::has_later_read(const Request& request) const {
 // A sendfile() that has the last page and waits for the next one reads the size only afterward
 // (filemap_get_pages()), and would return zeros if that has grown. Only the readahead under an
 // inflated size locks pages beyond the end.
-bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Reply& reply) {
+bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Reply& reply) const {
   const uint64_t size = get_total_size(reply.data);
   const uint64_t page_size = ::getpagesize();
-  return size % page_size != 0 && sizes_.get_state(request.header.nodeid).may_read_beyond_end &&
+  return size % page_size != 0 && inflated_inodes_.contains(request.header.nodeid) &&
          (request.get_argument<fuse_read_in>().size > round_up(size, page_size) ||
           has_later_read(request));
 }
 
-// Returns one that may yet zero data in `reply`, or null.
-ReplySizeGuard::LoweringCaller* ReplySizeGuard::find_outdated_caller(const Request& request,
-                                                                     const Reply& reply) {
-  if (!request.is_page_read()) {
-    return nullptr;
-  }
-  const uint64_t offset = request.get_argument<fuse_read_in>().offset;
-  const auto [first, last] = lowering_callers_.equal_range(request.header.nodeid);
-  const auto found = std::find_if(first, last, [&](const auto& entry) {
-    const auto [thread_id, size, has_delayed_read] = entry.second;
-    const uint64_t end =
-        std::min<uint64_t>(round_up(size, ::getpagesize()), offset + get_total_size(reply.data));
-    if (size < offset || size >= end || thread_id == 0 || thread_id == request.header.pid) {
-      return false;
-    }
-    const Buffer tail = concatenate_buffers(reply.data).slice(size - offset, end - size);
-    return std::ranges::any_of(tail.get_span(),
-                               [](std::byte byte) { return byte != std::byte{0}; });
-  });
-  return found == last ? nullptr : &found->second;
-}
-
-bool ReplySizeGuard::needs_smaller_size(const PendingRequest& request, const Reply& reply) {
-  if (find_outdated_caller(request, reply) != nullptr) {
-    return true;
-  }
-  uint64_t end = 0;
-  if (request.is_size_query()) {
-    end = find_attributes(reply)->size;
-  } else if (request.is_page_read() &&
-             get_total_size(reply.data) < request.get_argument<fuse_read_in>().size) {
-    end = request.get_argument<fuse_read_in>().offset + get_total_size(reply.data);
-  } else {
-    return false;
-  }
+Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Reply& reply,
+                                                     WritablePages::Access& access) {
   const KernelInodeId inode = request.header.nodeid;
-  const CachedSize& cached = sizes_.get_state(inode);
-  if (descriptors_.get_counts(inode).total == 0) {
-    return false;
-  }
-  // Without a refetch, the reply itself lowers the size, unless an invalidation has overtaken it.
-  if (cached.is_inflated()) {
-    return !cached.is_unreachable || request.refetch_duration > 0s ||
-           request.arrival_time <= inflater_.get_inflation_time(inode);
-  }
-  if (is_followed_by_locked_page(request, reply)) {
-    return true;
-  }
-  if (cached.is_unreachable) {
-    return false;
-  }
-  // That caller's own change, which has set the cached size, returns only after the READ.
-  if (request.refetch_duration > 0s && sizes_.is_lock_holder_blocked(inode)) {
-    return false;
-  }
-  return cached.may_exceed(end);
-}
-
-Task<Result<>> ReplySizeGuard::lower_size(Request& request, const Reply& reply,
-                                          WritablePages::Access& access) {
-  const KernelInodeId inode = request.header.nodeid;
-  if (LoweringCaller* caller = find_outdated_caller(request, reply)) {
-    // Its entry ends meanwhile if it has finished the reply.
-    const uint32_t thread_id = caller->thread_id;
-    if (request.refetch_duration >= kRefetchTimeout ||
-        (caller->has_delayed_read && may_wait_for_page_lock(thread_id))) {
-      co_return make_error(EIO, "thread {} would zero data in the page", thread_id);
-    }
-    const TimePoint deadline = loop_.get_time() + kMaxAttemptDuration;
-    while (caller != nullptr && loop_.get_time() < deadline) {
-      co_await sleep_for(loop_, kUnstableSizePollInterval);
-      request.refetch_duration += kUnstableSizePollInterval;
-      caller = find_outdated_caller(request, reply);
-    }
-    if (caller != nullptr) {
-      caller->has_delayed_read = true;
-    }
-    co_return {};
-  }
-  if (request.refetch_duration >= kRefetchTimeout) {
-    co_return make_error(EIO, "the kernel has kept a cached size of up to {} bytes for {} s",
-                         sizes_.get_state(inode).max_size, kRefetchTimeout / 1s);
-  }
-  if (CachedSize& cached = sizes_.get_state(inode);
-      !cached.is_inflated() && is_followed_by_locked_page(request, reply)) {
-    if (!has_later_read(request)) {
-      cached.may_read_beyond_end = false;
-      co_return make_error(EAGAIN);  // The kernel then reads the pages that it needs one by one.
-    }
+  const uint64_t end = get_data_end(request, reply);
+  if (get_total_size(reply.data) > 0 && sizes_.get_state(inode).may_zero_data(end)) {
+    count_probe("fuse.page_read_waited_for_caller");
     access.end_page_read();
-    co_await sleep_for(loop_, kLaterReadPollInterval);
-    co_return {};
+    if (!sizes_.was_truncated(inode, request.truncation_count)) {
+      co_await sizes_.raise_size(inode, end);
+    }
+    co_return false;
   }
-  if (sizes_.get_state(inode).is_unreachable) {
-    co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
+  if (ends_below_cached_size(request, reply)) {
+    access.end_page_read();
+    CO_TRY(co_await start_lowering(inode));
+    TimePoint deadline = loop_.get_time() + kBlockedHolderTimeout;
+    while (!co_await wait_for_lowering(inode, loop_.get_time() + kHolderPollInterval) &&
+           ends_below_cached_size(request, reply)) {
+      if (const CachedSize& state = sizes_.get_state(inode);
+          state.is_locked() || !state.exceeds_only_by_extension(end)) {
+        deadline = loop_.get_time() + kBlockedHolderTimeout;
+      } else if (loop_.get_time() >= deadline) {
+        co_return make_error(EIO, "a write keeps the cached size above {} bytes", end);
+      }
+    }
+    if (sizes_.get_state(inode).is_inflated() && sizes_.get_state(inode).is_unreachable()) {
+      co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
+    }
+    co_return false;
   }
-  count_probe("fuse.size_lowered_before_reply");
+  if (!is_followed_by_locked_page(request, reply)) {
+    co_return true;
+  }
+  if (!has_later_read(request)) {
+    inflated_inodes_.erase(inode);
+    co_return make_error(EAGAIN);  // The kernel then reads the pages that it needs one by one.
+  }
   access.end_page_read();
-  access.get_reply_pin().reset();
-  co_await sizes_.wait_for_forced_size(inode);
-  if (sizes_.get_state(inode).is_size_unstable) {
-    co_await sleep_for(loop_, kUnstableSizePollInterval);
-    co_return {};
-  }
-  // Each loss of the lock would inflate the size again.
-  if (sizes_.get_state(inode).is_inflated()) {
-    CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
-  }
-  const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
-  // An append that has taken its offset before a refetch restores the old size.
-  if (request.is_page_read() && request.refetch_duration > 0s &&
-      sizes_.get_state(inode).max_size > size) {
-    synchronizer_.start_forced_update(inode);
-  }
-  const TimePoint start_time = loop_.get_time();
-  synchronizer_.start_update(inode, size, /*may_have_shrunk=*/true);
-  const uint64_t update_number = synchronizer_.get_update_number(inode);
-  // The refetch can need the lock of a directory, whose holder waits for the pin.
-  if (!co_await synchronizer_.wait_for_update(inode, update_number,
-                                              start_time + kRefetchPinTimeout)) {
-    access.get_reply_pin().reset();
-    co_await synchronizer_.wait_for_update(inode, update_number);
-  }
-  // A longer attempt has waited for the cluster.
-  request.refetch_duration += std::min(loop_.get_time() - start_time, kMaxAttemptDuration);
-  co_return {};
+  co_await sleep_for(loop_, kLaterReadPollInterval);
+  co_return false;
 }
 
-Task<Result<Attributes>> ReplySizeGuard::read_attributes(KernelInodeId inode) {
-  const InodeId id = table_.get_inode(inode).id;
-  CO_TRY(co_await filesystem_->watch_size(id));  // Updates the result of find_latest_size().
-  co_return co_await filesystem_->get_attributes(id);
-}
-
-bool ReplySizeGuard::needs_preparation(const Request& request, const Reply& reply) {
-  const uint32_t opcode = request.header.opcode;
-  if (opcode == FUSE_GETATTR) {
-    return !reply.has_outdated_size && needs_pin(request, reply);
-  }
-  // The kernel extends the size from the offset of an append, which a refetch can have overtaken.
-  if (request.is_append()) {
-    return request.end_check == EndCheck::kNone && has_unannounced_changes(request.header.nodeid) &&
-           get_extended_size(request, reply) <= kMaxFileSize;
-  }
-  if (opcode != FUSE_SETATTR && opcode != FUSE_FALLOCATE && opcode != FUSE_LINK &&
-      opcode != FUSE_CREATE) {
+// During a truncation or a fallocate(), the kernel limits the result of stat() to its cached size.
+// Either can begin after the reply was sent. See journal/kernel-attributes.md.
+bool ReplySizeGuard::reports_larger_size(const Request& request, const Reply& reply) {
+  if (request.header.opcode != FUSE_GETATTR) {
     return false;
   }
-  const KernelInodeId inode = get_reply_inode(request);
-  const OpenCounts counts = descriptors_.get_counts(inode);
-  return table_.get_inode(inode).open_count > 0 && counts.total > counts.write_only &&
-         (sizes_.may_be_smaller(request, inode, get_reply_size(request, reply)) ||
-          sizes_.get_state(inode).running_store_count > 0 || needs_pin(request, reply));
+  const CachedSize& state = sizes_.get_state(request.header.nodeid);
+  return find_attributes(reply)->size > state.get_bounds().min;
 }
 
-// OpenFileTracker::correct_reply() puts the latest size in a reply that the kernel cannot discard.
-uint64_t ReplySizeGuard::get_reply_size(const Request& request, const Reply& reply) const {
-  const fuse_attr* attributes = find_attributes(reply);
-  if (attributes == nullptr) {
-    return get_extended_size(request, reply);
-  }
-  const InodeId id = table_.get_inode(get_reply_inode(request)).id;
-  return request.header.opcode == FUSE_GETATTR
-             ? attributes->size
-             : filesystem_->find_latest_size(id).value_or(attributes->size);
-}
-
-bool ReplySizeGuard::needs_pin(const Request& request, const Reply& reply) {
-  const KernelInodeId inode = get_reply_inode(request);
-  if (request.header.opcode == FUSE_FALLOCATE || table_.get_inode(inode).open_count == 0) {
+bool ReplySizeGuard::reports_smaller_size(const Request& request, const Reply& reply) {
+  if (request.header.opcode != FUSE_GETATTR || request.worker_job) {
     return false;
   }
-  const CachedSize& cached = sizes_.get_state(inode);
-  // The kernel discards only a GETATTR reply whose size has been invalidated since it was read.
-  return cached.is_inflated() ||
-         (request.header.opcode != FUSE_GETATTR && has_unannounced_changes(inode)) ||
-         (writable_pages_.has_writable_descriptor(inode) &&
-          (cached.may_exceed(get_reply_size(request, reply)) || must_change_size(request)));
-}
-
-// A stat() returns the attributes of its reply, even if the kernel does not store them. A
-// writer needs the size, but the pin for a caller that /proc does not show would last 1 s.
-bool ReplySizeGuard::can_keep_inflated_size(const Request& request, const Reply& reply) {
   const KernelInodeId inode = request.header.nodeid;
-  const CachedSize& cached = sizes_.get_state(inode);
-  return cached.is_inflated() && !cached.is_unreachable && has_unannounced_changes(inode) &&
-         (descriptors_.get_counts(inode).writable == 0 || request.header.pid == 0) &&
-         !request.is_size_query() && !is_internal_caller(request.header.pid) &&
-         table_.get_inode(inode).metadata.attributes.has_stored_permissions(
-             *find_attributes(reply));
+  const CachedSize& state = sizes_.get_state(inode);
+  const uint64_t max_size = state.get_bounds().max;
+  if (max_size <= find_attributes(reply)->size || !state.is_open()) {
+    return false;
+  }
+  if (request.is_size_query()) {
+    return !state.is_unreachable() || state.is_inflated();
+  }
+  return !request.has_waited_for_size && !state.is_unreachable() && !state.is_unstable() &&
+         max_size > find_latest_size(inode);
+}
+
+// A stat() needs no smaller size, but the discarding of its reply would also hit the refetch.
+Task<Result<bool>> ReplySizeGuard::prepare_report(Request& request, Reply& reply) {
+  const KernelInodeId inode = request.header.nodeid;
+  if (reports_smaller_size(request, reply)) {
+    if (sizes_.get_state(inode).is_unreachable()) {
+      co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
+    }
+    request.has_waited_for_size = true;
+    CO_TRY(co_await (request.is_size_query() ? lower_under_lock(inode) : start_lowering(inode)));
+    co_await wait_for_lowering(inode, loop_.get_time() + kReportDelayTimeout);
+    co_return false;
+  }
+  if (reports_larger_size(request, reply) &&
+      !sizes_.was_truncated(inode, request.truncation_count)) {
+    reply.has_outdated_size = true;  // The lock of the file can be revoked meanwhile.
+    co_await sizes_.raise_size(inode, find_attributes(reply)->size);
+  }
+  co_return !reports_larger_size(request, reply);
+}
+
+// The kernel stores such a reply even if the update of another node has overtaken it.
+uint64_t ReplySizeGuard::get_real_size(const Reply& reply, KernelInodeId inode) const {
+  return find_latest_size(inode).value_or(find_attributes(reply)->size);
 }
 
 // No flush ends during a truncation. Only a change of the size makes its caller drop the pages
@@ -257,43 +310,59 @@ bool ReplySizeGuard::must_change_size(const Request& request) const {
   return request.is_truncation() && writable_pages_.has_pinned_pages(request.header.nodeid);
 }
 
-Task<> ReplySizeGuard::prepare_reply(const Request& request, Reply& reply,
-                                     WritablePages::Access& access) {
+bool ReplySizeGuard::can_set_size(const Request& request, const Reply& reply) {
   const KernelInodeId inode = get_reply_inode(request);
-  if (request.header.opcode == FUSE_GETATTR &&
-      (sizes_.get_state(inode).is_size_unstable || can_keep_inflated_size(request, reply))) {
-    reply.has_outdated_size = true;
-    co_return;
+  if (request.entry_inode != 0 && table_.get_inode(inode).lookup_count == 1) {
+    return true;
   }
-  if (request.is_append()) {
-    if (const Result<Attributes> current = co_await read_attributes(inode)) {
-      co_await sizes_.raise_before_reply(request, inode, [&] { return current->size; });
-    }
-    co_return;
+  const CachedSize& state = sizes_.get_state(inode);
+  const uint64_t size = get_real_size(reply, inode);
+  if (!state.can_send_size() ||
+      (request.header.opcode == FUSE_CREATE && state.has_pending_creation())) {
+    return false;
   }
-  const uint64_t request_count = sizes_.get_state(inode).locked_request_count;
-  const auto get_size = [&] {
-    const CachedSize& cached = sizes_.get_state(inode);
-    // A ReplyPin does not delay the truncation of a file that has stores.
-    const bool is_outdated = cached.last_truncation_number > request_count;
-    return is_outdated || must_change_size(request) ? 0 : get_reply_size(request, reply);
-  };
+  if (request.has_size_pin) {
+    return must_change_size(request) || state.get_bounds().min >= size;
+  }
+  return !writable_pages_.must_delay_open(request) && request.header.opcode != FUSE_GETATTR &&
+         !state.may_creation_undo(size) &&
+         (!state.has_reader() || (state.is_exact(size) && !must_change_size(request)));
+}
+
+Task<> ReplySizeGuard::prepare_setting(Request& request, Reply& reply,
+                                       WritablePages::Access& access) {
+  const KernelInodeId inode = get_reply_inode(request);
   reply.max_name_duration = reply.max_attribute_duration = 0s;  // Locks can be revoked meanwhile.
-  if (!needs_pin(request, reply)) {
-    co_await sizes_.raise_before_reply(request, inode, get_size);
-  }
-  if (needs_pin(request, reply)) {
-    std::ignore = co_await pin_and_refresh_reply(request, reply, access);
-    co_await sizes_.raise_before_reply(request, inode, get_size);
+  sizes_.record_parent_lock(inode, request.header.nodeid);
+  co_await wait_for_creation(inode, get_real_size(reply, inode));
+  // Most extensions need no pin, since a STORE makes the size exact.
+  bool needs_pin = request.header.opcode == FUSE_GETATTR;
+  while (classify_reply(request, reply) == SizeUse::kSets && !can_set_size(request, reply)) {
+    if (std::exchange(needs_pin, true) && !std::exchange(request.has_size_pin, true)) {
+      std::ignore = co_await pin_and_refresh_reply(request, reply, access);
+      continue;
+    }
+    if (request.header.opcode == FUSE_CREATE && sizes_.get_state(inode).has_pending_creation()) {
+      co_await sizes_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
+    }
+    if (must_change_size(request)) {
+      // A refetch can be waiting for a write-back, and that for this reply.
+      co_await sizes_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
+    } else if (classify_reply(request, reply) == SizeUse::kSets) {
+      co_await sizes_.raise_size(inode, get_real_size(reply, inode));
+    }
+    co_await sizes_.wait_for_state(
+        inode, [](const CachedSize& state) { return !state.is_running(SizeStep::kStore); },
+        loop_.get_time() + kCallerDelayTimeout);
   }
 }
 
-Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(const Request& request, Reply& reply,
+Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(Request& request, Reply& reply,
                                                      WritablePages::Access& access) {
   count_probe("fuse.reply_pinned");
   const KernelInodeId inode = get_reply_inode(request);
   CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
-  co_await sizes_.wait_for_forced_size(inode);  // That reply would raise the size again.
+  request.truncation_count = sizes_.get_truncation_count();
   const Attributes current = CO_TRY(co_await read_attributes(inode));
   fuse_attr& attributes = *find_attributes(reply);
   attributes.size = current.size;
@@ -305,53 +374,135 @@ Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(const Request& request, Rep
   co_return {};
 }
 
-void ReplySizeGuard::record_reply(const Request& request, const Result<Reply>& reply,
-                                  WritablePages::Access& access) {
-  std::optional<WritablePages::ReplyPin>& pin = access.get_reply_pin();
-  if (!pin || !reply) {
-    return;
+// Returns the size that a STORE must set first, or 0. The reply to a forwarded WRITE replaces the
+// update of the write server. The caller of a FALLOCATE zeroes the pages beyond the old size.
+uint64_t ReplySizeGuard::get_size_before_extension(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = find_resized_inode(request);
+  const uint64_t extended_size = get_extended_size(request, reply);
+  if (request.header.opcode == FUSE_FALLOCATE) {
+    const CachedSize& state = sizes_.get_state(inode);
+    return state.has_reader() && extended_size > state.get_bounds().min ? extended_size : 0;
   }
-  const KernelInodeId inode = pin->get_inode();
-  if (request.is_page_read()) {
-    tasks_.spawn_inline(delay_unpinning(loop_, std::move(*pin)));
-    return;
-  }
-  if (request.is_size_query() && request.refetch_duration > 0s && !needs_pin(request, *reply)) {
-    return;
-  }
-  const fuse_attr* attributes = find_attributes(*reply);
-  tasks_.spawn_inline(hold_pin(std::move(pin),
-                               {request.header.pid, attributes != nullptr ? attributes->size : 0},
-                               find_resized_inode(request) == inode));
-  // The kernel can discard this reply. Only a refetch spares the next one the pin.
-  if (request.header.opcode == FUSE_GETATTR && !is_internal_caller(request.header.pid) &&
-      synchronizer_.get_update_number(inode) == 0) {
-    synchronizer_.start_update(inode, get_reply_size(request, *reply), /*may_have_shrunk=*/true);
+  const uint64_t size = find_latest_size(inode).value_or(0);
+  return size > extended_size && size > sizes_.get_state(inode).get_final_min_size() ? size : 0;
+}
+
+// True if the call has taken its offset before another node has shrunk the file.
+bool ReplySizeGuard::extends_beyond_end(const Request& request, const Reply& reply) const {
+  return get_extended_size(request, reply) >
+         find_latest_size(find_resized_inode(request)).value_or(UINT64_MAX);
+}
+
+void ReplySizeGuard::record_extension(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = find_resized_inode(request);
+  const uint64_t extended_size = get_extended_size(request, reply);
+  const uint64_t size = find_latest_size(inode).value_or(extended_size);
+  sizes_.change_state(inode, [&](CachedSize& state) {
+    if (size < extended_size) {
+      state.lower_to(size);
+    }
+    state.record_extension(extended_size);
+  });
+}
+
+Task<> ReplySizeGuard::prepare_extension(const Request& request, const Reply& reply) {
+  const KernelInodeId inode = find_resized_inode(request);
+  co_await wait_for_creation(inode, get_extended_size(request, reply));
+  co_await sizes_.raise_size(inode, get_size_before_extension(request, reply));
+  if (extends_beyond_end(request, reply)) {  // A cached last page would supply zeros.
+    record_extension(request, reply);
+    co_await pages_.invalidate_pages(inode);
   }
 }
 
-// The caller can be waiting for the page of a READ in lower_size(), and that for a truncation which
-// waits for the pin. So the caller can outlast it, as it can the locks of this node.
-Task<> ReplySizeGuard::hold_pin(std::optional<WritablePages::ReplyPin> pin, LoweringCaller caller,
-                                bool holds_inode_lock) {
-  const KernelInodeId inode = pin->get_inode();
-  const auto entry = lowering_callers_.emplace(inode, caller);
-  const TimePoint deadline = loop_.get_time() + kRefetchTimeout;
-  bool has_read = false;
-  while (!co_await sizes_.wait_for_page_truncation(inode, caller.thread_id, holds_inode_lock)) {
-    // A reply just before the timeout leaves the caller no time to run.
-    const bool had_read = std::exchange(has_read, pages_.has_pending_read(inode));
-    if (pin && pin->has_page_reads()) {
-      continue;
-    }
-    if (caller.thread_id == 0 || (!has_read && !had_read)) {
-      break;
-    }
-    if (sizes_.get_state(inode).is_size_unstable || loop_.get_time() >= deadline) {
-      pin.reset();
-    }
+void ReplySizeGuard::correct_reply(const Request& request, Reply& reply, KernelInodeId inode) {
+  fuse_attr* attributes = find_attributes(reply);
+  if (attributes == nullptr || !S_ISREG(attributes->mode)) {
+    return;
   }
-  lowering_callers_.erase(entry);
+  const bool sets_size = classify_reply(request, reply) == SizeUse::kSets;
+  if (sets_size) {
+    attributes->size = get_real_size(reply, inode);
+  }
+  if (find_entry(reply) != nullptr && table_.get_inode(inode).lookup_count == 1) {
+    sizes_.add_inode(inode, attributes->size);
+    return;
+  }
+  const CachedSize& state = sizes_.get_state(inode);
+  reply.has_outdated_size |=
+      !sets_size && state.is_open() && !state.is_unreachable() && !state.is_exact(attributes->size);
+  reply.has_smaller_size = sets_size || attributes->size < state.get_bounds().min ||
+                           (state.is_unreachable() && attributes->size < state.get_bounds().max);
+}
+
+void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, KernelInodeId inode) {
+  const uint32_t opcode = request.header.opcode;
+  const fuse_attr* attributes = find_attributes(reply);
+  const uint64_t size = attributes != nullptr ? attributes->size : 0;
+  switch (classify_reply(request, reply)) {
+    case SizeUse::kReadsPages:
+      if (const uint64_t end = get_data_end(request, reply);
+          get_total_size(reply.data) < request.get_argument<fuse_read_in>().size &&
+          end < sizes_.get_state(inode).get_bounds().max) {
+        sizes_.change_state(inode, [end](CachedSize& state) { state.record_unguarded_size(end); });
+      }
+      break;
+    case SizeUse::kReports:
+      sizes_.change_state(inode, [&](CachedSize& state) {
+        // The kernel can have forgotten a closed inode, and then discards no LOOKUP reply.
+        if (!state.is_open() || (state.is_unreachable() && !reply.has_outdated_size)) {
+          state.record_unguarded_size(size);
+        } else if (request.worker_job && !state.is_exact(size)) {
+          state.lower_to(std::max(size, find_latest_size(inode).value_or(0)));  // For its retry.
+        }
+      });
+      break;
+    case SizeUse::kSets:
+      if (request.is_truncation()) {
+        sizes_.record_truncation(inode);
+      }
+      if (opcode == FUSE_CREATE) {
+        sizes_.record_create_reply(request, inode, size);
+      } else if (opcode == FUSE_GETATTR) {
+        sizes_.change_state(inode, [size](CachedSize& state) { state.record_refetch_reply(size); });
+      } else {
+        sizes_.change_state(inode, [size](CachedSize& state) { state.record_forced_reply(size); });
+      }
+      break;
+    case SizeUse::kExtends:
+      record_extension(request, reply);
+      if (opcode == FUSE_WRITE) {
+        LockHistory& history = sizes_.get_lock_history(inode);
+        history.last_write_size = request.get_argument<fuse_write_in>().size;
+        history.next_append_offset =
+            request.may_append() ? std::optional(get_extended_size(request, reply)) : std::nullopt;
+      }
+      break;
+    case SizeUse::kNone:
+      break;
+  }
+}
+
+void ReplySizeGuard::keep_pin(const Request& request, WritablePages::Access& access) {
+  if (std::optional<WritablePages::ReplyPin>& pin = access.get_reply_pin()) {
+    tasks_.spawn_inline(hold_pin(std::move(*pin), request.header.opcode == FUSE_FALLOCATE));
+  }
+}
+
+// The proof that the caller has finished can queue behind a call that waits for the node that waits
+// for the pin. So the pin can end first, after which prepare_page_read() withholds newer data.
+Task<> ReplySizeGuard::hold_pin(WritablePages::ReplyPin pin, bool is_hole_punch) {
+  const KernelInodeId inode = pin.get_inode();
+  // A reply just before the timeout leaves the caller no time to run.
+  for (bool has_read = false, had_read = true; has_read || had_read;) {
+    const TimePoint deadline = loop_.get_time() + kPinTimeout;
+    if (co_await (is_hole_punch ? sizes_.wait_for_locked_call(inode, deadline)
+                                : sizes_.wait_for_callers(inode, deadline))) {
+      co_return;
+    }
+    had_read = std::exchange(has_read, pages_.has_pending_read(inode));
+  }
+  count_probe("fuse.reply_pin_expired");
 }
 
 }  // namespace rollfs

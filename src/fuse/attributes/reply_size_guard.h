@@ -1,89 +1,93 @@
-// Keeps the size in a reply from making the kernel zero file data in its cached pages.
+// Orders each reply with the changes of the kernel's cached size.
 #pragma once
 
-#include "fuse/attributes/size_inflater.h"
 #include "fuse/mapping/writable_pages.h"
 #include "fuse/protocol/request_queue.h"
 
 namespace rollfs {
 
-// A reply that changes the cached size makes its caller zero the pages from the smaller of the two
-// sizes on. The caller does so at any later time, and first waits for the READs of those pages. If
-// such a page has file data there, a store to it would commit the zeros. Therefore:
-//
-//  - No reply raises the size of a file that can have pages. A STORE notification does so before.
-//  - A reply that may lower an inflated size, or that of a file that can have stores, is sent under
-//    a ReplyPin, so that the file has no data beyond that size until the caller has finished.
-//
-// KernelMetadataCache raises the size for a GETATTR, and makes the kernel discard the attributes of
-// a LOOKUP. WritablePages raises it for a page READ.
-//
-// After a short page READ and after the GETATTR of an lseek(), the caller takes the cached size for
-// the end of the file, although the kernel can have ignored the reply. So a refetch precedes both.
+// A reply that the kernel must store and that may change the size of a file with a reader is sent
+// under a ReplyPin. The file then has no data that the caller could zero, and the page READs for
+// which that waits need no other node. See CachedSize.
 class ReplySizeGuard {
  public:
-  ReplySizeGuard(const SizeSynchronizer::Dependencies& dependencies,
-                 const DescriptorCounts& descriptors, SizeSynchronizer& synchronizer,
-                 const SizeInflater& inflater, WritablePages& writable_pages)
-      : loop_(dependencies.loop),
-        table_(dependencies.table),
-        pages_(dependencies.pages),
-        sizes_(dependencies.sizes),
-        descriptors_(descriptors),
-        synchronizer_(synchronizer),
-        inflater_(inflater),
+  ReplySizeGuard(SizeUpdater& sizes, WritablePages& writable_pages)
+      : loop_(sizes.get_services().loop),
+        table_(sizes.get_services().table),
+        pages_(sizes.get_services().pages),
+        sizes_(sizes),
         writable_pages_(writable_pages),
-        tasks_(dependencies.loop) {}
+        tasks_(loop_) {}
 
   void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
+  // A readahead of `inode` can now begin at an inflated size.
+  void record_inflation(KernelInodeId inode) { inflated_inodes_.insert(inode); }
+  void record_close(KernelInodeId inode) { inflated_inodes_.erase(inode); }
+  // True if a change of the cached size can be waiting for the end of `request`.
+  [[nodiscard]] bool blocks_size_change(const Request& request);
 
-  // True if other nodes change the open file `inode` without sending its size.
-  [[nodiscard]] bool has_unannounced_changes(KernelInodeId inode) const;
-  // True if a thread that lowers the cached size can be waiting for the end of `request`.
-  [[nodiscard]] bool blocks_refetch(const Request& request);
-
-  [[nodiscard]] bool needs_smaller_size(const PendingRequest& request, const Reply& reply);
-  // Tries to lower the cached size. After a success, `request` is executed again.
-  Task<Result<>> lower_size(Request& request, const Reply& reply, WritablePages::Access& access);
-
-  [[nodiscard]] bool needs_preparation(const Request& request, const Reply& reply);
-  // The last step before `reply` is sent. It cannot fail, since a change has taken effect.
-  Task<> prepare_reply(const Request& request, Reply& reply, WritablePages::Access& access);
+  [[nodiscard]] bool needs_preparation(const Request& request, const Result<Reply>& reply);
+  // The last wait before `reply` is sent. Returns false if `request`, which has then changed
+  // nothing, must be executed again. Can replace the reply to such a request by an error.
+  Task<bool> prepare_reply(Request& request, Result<Reply>& reply, WritablePages::Access& access);
+  // The part of it that a request needs if it fails without an execution.
+  Task<> remove_inflation(const Request& request);
+  // Call these two around the sending of `reply`, which is about `inode`.
+  void correct_reply(const Request& request, Reply& reply, KernelInodeId inode);
+  void record_reply(const Request& request, const Reply& reply, KernelInodeId inode);
   // Call it after the reply. Takes over the ReplyPin of `access`, if any.
-  void record_reply(const Request& request, const Result<Reply>& reply,
-                    WritablePages::Access& access);
+  void keep_pin(const Request& request, WritablePages::Access& access);
 
  private:
-  // The thread of a pinned reply, which zeroes the cached page from `size` on.
-  struct LoweringCaller {
-    uint32_t thread_id = 0;
-    uint64_t size = 0;
-    bool has_delayed_read = false;
+  // What a successful reply does with the cached size.
+  enum class SizeUse : uint8_t {
+    kNone,
+    kReadsPages,  // The caller takes it for the end of the data.
+    kReports,     // The kernel may discard the attributes, and then use the cached size.
+    kSets,
+    kExtends,
   };
 
-  LoweringCaller* find_outdated_caller(const Request& request, const Reply& reply);
-  [[nodiscard]] bool has_later_read(const Request& request) const;
-  [[nodiscard]] bool is_followed_by_locked_page(const Request& request, const Reply& reply);
-  [[nodiscard]] uint64_t get_reply_size(const Request& request, const Reply& reply) const;
-  [[nodiscard]] bool needs_pin(const Request& request, const Reply& reply);
-  [[nodiscard]] bool can_keep_inflated_size(const Request& request, const Reply& reply);
-  [[nodiscard]] bool must_change_size(const Request& request) const;
+  [[nodiscard]] SizeUse classify_reply(const Request& request, const Reply& reply);
+  [[nodiscard]] std::optional<uint64_t> find_latest_size(KernelInodeId inode) const;
+  Task<Result<>> start_lowering(KernelInodeId inode);
+  Task<bool> wait_for_lowering(KernelInodeId inode, TimePoint deadline = TimePoint::max());
+  Task<bool> wait_for_creation(KernelInodeId inode, uint64_t size);
+  Task<Result<>> lower_under_lock(KernelInodeId inode);
   Task<Result<Attributes>> read_attributes(KernelInodeId inode);
-  Task<Result<>> pin_and_refresh_reply(const Request& request, Reply& reply,
+  [[nodiscard]] bool would_expose_inflation(const Request& request);
+
+  [[nodiscard]] bool ends_below_cached_size(const Request& request, const Reply& reply);
+  [[nodiscard]] bool has_later_read(const Request& request) const;
+  [[nodiscard]] bool is_followed_by_locked_page(const Request& request, const Reply& reply) const;
+  Task<Result<bool>> prepare_page_read(Request& request, const Reply& reply,
                                        WritablePages::Access& access);
-  Task<> hold_pin(std::optional<WritablePages::ReplyPin> pin, LoweringCaller caller,
-                  bool holds_inode_lock);
+
+  [[nodiscard]] bool reports_larger_size(const Request& request, const Reply& reply);
+  [[nodiscard]] bool reports_smaller_size(const Request& request, const Reply& reply);
+  Task<Result<bool>> prepare_report(Request& request, Reply& reply);
+
+  [[nodiscard]] uint64_t get_real_size(const Reply& reply, KernelInodeId inode) const;
+  [[nodiscard]] bool must_change_size(const Request& request) const;
+  [[nodiscard]] bool can_set_size(const Request& request, const Reply& reply);
+  Task<> prepare_setting(Request& request, Reply& reply, WritablePages::Access& access);
+  Task<Result<>> pin_and_refresh_reply(Request& request, Reply& reply,
+                                       WritablePages::Access& access);
+
+  [[nodiscard]] uint64_t get_size_before_extension(const Request& request, const Reply& reply);
+  [[nodiscard]] bool extends_beyond_end(const Request& request, const Reply& reply) const;
+  void record_extension(const Request& request, const Reply& reply);
+  Task<> prepare_extension(const Request& request, const Reply& reply);
+
+  Task<> hold_pin(WritablePages::ReplyPin pin, bool is_hole_punch);
 
   EventLoop& loop_;
   InodeTable& table_;
-  const PageInvalidator& pages_;
+  PageInvalidator& pages_;
   SizeUpdater& sizes_;
-  const DescriptorCounts& descriptors_;
-  SizeSynchronizer& synchronizer_;
-  const SizeInflater& inflater_;
   WritablePages& writable_pages_;
   Filesystem* filesystem_ = nullptr;
-  std::multimap<KernelInodeId, LoweringCaller> lowering_callers_;  // One per running hold_pin().
+  std::set<KernelInodeId> inflated_inodes_;
   TaskScope tasks_;
 };
 

@@ -1,222 +1,136 @@
-// Tracks the size that the kernel has cached for each file, and raises it before a reply needs it.
+// Feeds the requests of the kernel to the CachedSize of each file, and executes its steps.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "fuse/attributes/cached_size.h"
 #include "fuse/mapping/page_invalidator.h"
-#include "fuse/protocol/request.h"
-#include "runtime/worker_threads.h"
+#include "fuse/worker/mount_worker.h"
 
 namespace rollfs {
-
-// What is known about the cached size of one file, as of the time when all replies are processed.
-// The defaults apply to an inode of a previous daemon, whose size is unknown.
-struct CachedSize {
-  static constexpr uint64_t kUnknown = UINT64_MAX;
-  // An inflation keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
-  static constexpr uint64_t kKeptModulus = uint64_t{1} << 32U;
-  static constexpr uint64_t kMinInflatedSize = kMaxFileSize + kKeptModulus;
-
-  uint64_t min_size = 0;
-  uint64_t max_size = kUnknown;
-  uint64_t confirmed_size = 0;  // Like `min_size`, but without the effect of unprocessed replies.
-  uint64_t refetched_max_size = 0;  // Replaces `max_size` if the running refetch succeeds.
-  uint64_t last_size = 0;           // The cached size if the kernel has discarded no reply.
-  // The bounds of the size since the last reply to a request that holds the lock of the inode.
-  uint64_t min_append_offset = 0;
-  uint64_t max_append_offset = kUnknown;    // Omits inflated sizes.
-  uint64_t max_uninflated_size = kUnknown;  // Like `max_size` without them, if that is inflated.
-  uint64_t inflation_increment = kMinInflatedSize;  // What the last inflation has added.
-  // The end of the last WRITE, if that can be part of an append of several requests.
-  std::optional<uint64_t> next_append_offset;
-  std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.
-  // The size in a SETATTR, LINK or CREATE reply that may be unprocessed. The kernel stores it even
-  // after an invalidation.
-  std::optional<uint64_t> forced_size;
-  bool is_forced_size_smaller = false;  // Than `max_size` was before that reply.
-  bool is_forced_size_larger = false;   // Than `min_size` was before that reply.
-  // The requests that have arrived with the lock of the inode, which the earlier ones had released.
-  uint64_t locked_request_count = 0;
-  uint64_t last_truncation_number = 0;  // `locked_request_count` after the last truncation arrived.
-  // `locked_request_count` when their replies were last known to be processed.
-  std::optional<uint64_t> processed_request_count;
-  std::shared_ptr<WorkerThreads::Job> lock_barrier;  // Takes that lock after the last such reply.
-  uint64_t extended_size = 0;                        // To which that reply raises the size.
-  uint32_t unanswered_locked_count = 0;              // Above 1 for writes that share the lock.
-  uint32_t locking_thread_id = 0;                    // The sender of the last one.
-  uint32_t running_store_count = 0;                  // `min_size` already includes their sizes.
-  uint32_t creating_thread_id = 0;   // Of a CREATE that may be unprocessed. It has no lock.
-  bool has_size_query = false;       // An unanswered lseek() holds that lock.
-  bool is_unreachable = false;       // The last refetch could not open the file.
-  bool may_read_beyond_end = false;  // A readahead that began at an inflated size can be pending.
-  bool is_truncating = false;
-  bool is_size_unstable = false;  // The kernel stores no attributes until the next locked reply.
-  bool is_copying = false;  // The last locked request is a COPY_FILE_RANGE that may be unprocessed.
-  uint64_t updating_request_id = 0;  // Of the request whose update `min_size` includes, or 0.
-
-  void lower_min_size(uint64_t size) {
-    min_size = std::min(min_size, size);
-    confirmed_size = std::min(confirmed_size, size);
-    min_append_offset = std::min(min_append_offset, size);
-  }
-  void raise_max_size(uint64_t size) {
-    max_uninflated_size = get_max_uninflated_size();
-    max_size = std::max(max_size, size);
-    refetched_max_size = std::max(refetched_max_size, size);
-    if (size > kMaxFileSize) {
-      max_size = size;  // Also replaces kUnknown.
-      may_read_beyond_end = true;
-    } else {
-      max_uninflated_size = std::max(max_uninflated_size, size);
-      max_append_offset = std::max(max_append_offset, size);
-    }
-  }
-  [[nodiscard]] uint64_t get_max_uninflated_size() const {
-    return std::min(max_size, max_uninflated_size);
-  }
-  // True if the size can be above kMaxFileSize. See SizeInflater.
-  [[nodiscard]] bool is_inflated() const { return max_size > kMaxFileSize && max_size != kUnknown; }
-  void raise_to(uint64_t size) {
-    min_size = std::max(min_size, size);
-    raise_max_size(size);
-    last_size = std::max(last_size, size);
-  }
-  // Call when the kernel has executed a STORE notification for `size`.
-  void confirm_size(uint64_t size) {
-    confirmed_size = std::max(confirmed_size, std::min(size, min_size));
-  }
-  // Call while a request holds the lock of the inode, so that no other append has an offset yet.
-  void reset_append_offsets() {
-    min_append_offset = running_store_count > 0 ? confirmed_size : min_size;
-    max_append_offset = get_max_uninflated_size();
-    next_append_offset.reset();
-  }
-  // Unlike `max_size`, this allows for an unprocessed reply that lowers the size.
-  [[nodiscard]] bool may_exceed(uint64_t size) const {
-    return max_size > size || (forced_size && is_forced_size_smaller && !is_locked());
-  }
-  [[nodiscard]] bool is_locked() const { return unanswered_locked_count > 0 || has_size_query; }
-  [[nodiscard]] bool has_waiting_barrier() const {
-    return lock_barrier && !lock_barrier->is_finished();
-  }
-  // False if the kernel cannot have chosen `offset` for an append.
-  [[nodiscard]] bool may_be_append_offset(uint64_t offset) const {
-    return (offset >= min_append_offset && offset <= max_append_offset) ||
-           offset == next_append_offset || offset > kMaxFileSize;
-  }
-};
 
 // Returns the inode whose lock the kernel holds during `request`, if that can change its size, or
 // 0.
 KernelInodeId find_resized_inode(const Request& request);
-// Returns the size to which the kernel extends that inode after `reply`, or 0.
-uint64_t get_extended_size(const Request& request, const Reply& reply);
+// The same for any request that shows that lock to be held.
+KernelInodeId find_locked_inode(const Request& request);
 
-// The kernel discards a GETATTR reply that an invalidation has overtaken, and lseek(SEEK_END) then
-// uses the cached size. During a truncate or fallocate it also limits the size that stat() returns
-// to the cached one. Either can begin after the reply was sent, so the cached size must be right
-// before. See journal/kernel-attributes.md.
+// The requests of one file that have arrived with the kernel's lock on its inode.
+struct LockHistory {
+  uint64_t request_count = 0;
+  // The end of the last WRITE, if that can be part of an append of several requests.
+  std::optional<uint64_t> next_append_offset;
+  std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.
+  // The rest is about the last request.
+  uint32_t thread_id = 0;
+  bool is_truncation = false;
+  bool is_copy = false;
+};
+
+// The kernel uses its cached size without a request for appends, copies, AIO and page faults, and
+// after a discarded reply also for lseek(). See docs/open-files.md.
 class SizeUpdater {
  public:
-  SizeUpdater(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, PageInvalidator& pages)
-      : loop_(loop), channel_(channel), workers_(workers), pages_(pages), invalidations_(loop) {}
+  struct Dependencies {
+    EventLoop& loop;
+    FuseChannel channel;
+    WorkerThreads& threads;
+    MountWorker& worker;
+    InodeTable& table;
+    PageInvalidator& pages;
+    std::function<void(KernelInodeId)> forget_inode;  // Lowers a lookup count by one.
+    std::function<void(KernelInodeId)> fail_page_reads;
+    // While this returns true, no request starts, so none may wait for another.
+    std::function<bool()> is_draining;
+  };
+
+  explicit SizeUpdater(Dependencies dependencies)
+      : services_(std::move(dependencies)), steps_(services_.loop), stores_(services_.loop) {}
+
+  [[nodiscard]] const Dependencies& get_services() const { return services_; }
 
   // Call for the reply from which the kernel creates `inode`.
-  void add_inode(KernelInodeId inode, uint64_t size) {
-    CachedSize& state = inodes_[inode] = {.min_size = size,
-                                          .max_size = size,
-                                          .confirmed_size = size,
-                                          .last_size = size,
-                                          .last_write_size = 0};
-    state.reset_append_offsets();
-  }
-  // Call these when a request arrives, and when it is answered with any result.
+  void add_inode(KernelInodeId inode, uint64_t size);
+  void erase_inode(KernelInodeId inode);
+  // Call these when a request arrives, and when it has been answered with any result.
   void begin_request(const Request& request);
   void end_request(const Request& request);
-  // Call for each successful reply about `inode` after the first.
-  void record_reply(const Request& request, const Reply& reply, KernelInodeId inode);
-  // Call after the reply to a CREATE of the thread `thread_id`, whose file has `size`.
-  void record_creation(KernelInodeId inode, uint32_t thread_id, uint64_t size);
-  void erase_inode(KernelInodeId inode) { inodes_.erase(inode); }
-  // The result is valid until the next suspension.
-  CachedSize& get_state(KernelInodeId inode) { return inodes_[inode]; }
+  void record_create_reply(const Request& request, KernelInodeId inode, uint64_t size);
+  // A request about `inode` holds the kernel's lock on the directory `parent`.
+  void record_parent_lock(KernelInodeId inode, KernelInodeId parent);
 
-  [[nodiscard]] bool has_shrunk(KernelInodeId inode, uint64_t size) {
-    return size < inodes_[inode].last_size;
+  // These results are valid until the next call for another inode, or the next suspension.
+  const CachedSize& get_state(KernelInodeId inode) { return files_[inode].size; }
+  LockHistory& get_lock_history(KernelInodeId inode) { return files_[inode].history; }
+  // Calls `change` with the CachedSize of `inode`, and starts the steps that it then needs.
+  void change_state(KernelInodeId inode, std::invocable<CachedSize&> auto&& change) {
+    File& file = files_[inode];
+    std::invoke(change, file.size);
+    start_steps(inode, file);
   }
-  // True if the cached size of the regular file `inode` may be below `size`.
-  [[nodiscard]] bool needs_update(KernelInodeId inode, uint64_t size) {
-    const CachedSize& state = inodes_[inode];
-    return size > (state.running_store_count > 0 ? 0 : state.min_size);
-  }
-  // True if the cached size of `inode` may be below `size` when the kernel processes the reply to
-  // `request`, which is not a page READ.
-  [[nodiscard]] bool may_be_smaller(const Request& request, KernelInodeId inode, uint64_t size);
-  // True if the kernel may limit the reply to the GETATTR `request` to the size before an extending
-  // truncation, which another node can have seen although its caller has yet to run.
-  [[nodiscard]] bool may_precede_extension(const Request& request) {
-    const CachedSize& state = inodes_[request.header.nodeid];
-    return state.forced_size && state.is_forced_size_larger && !request.is_size_query() &&
-           request.header.pid != state.locking_thread_id;
-  }
-  // Raises the cached size of the file of the GETATTR `request` to `size`. If that changes it, the
-  // kernel returns the reply to a stat(), but does not store it. Returns false if it had to wait
-  // for the kernel instead, so that `size` may be outdated. No update of the file may be running.
-  Task<bool> try_raise_size(const Request& request, uint64_t size);
-  // Returns when the cached size of `inode` is at least the result of `get_size`, and no STORE is
-  // running. Waits for no lock of the cluster.
-  Task<> raise_before_reply(const Request& request, KernelInodeId inode,
-                            std::function<uint64_t()> get_size);
+  // False if the kernel cannot have chosen `offset` for an append, apart from an inflated one.
+  [[nodiscard]] bool may_be_append_offset(KernelInodeId inode, uint64_t offset);
 
-  // True if the caller of an answered request of `inode` still holds the lock of the inode, and
-  // waits for a page. The kernel stores no attributes until then.
-  [[nodiscard]] bool is_lock_holder_blocked(KernelInodeId inode);
-
-  // A running update would undo a reply with a smaller size.
-  [[nodiscard]] bool is_updating(KernelInodeId inode) {
-    return inodes_[inode].updating_request_id != 0;
+  // A size that was read before a truncation must not become a goal after it.
+  [[nodiscard]] uint64_t get_truncation_count() const { return truncation_count_; }
+  void record_truncation(KernelInodeId inode) { files_[inode].truncation = ++truncation_count_; }
+  [[nodiscard]] bool was_truncated(KernelInodeId inode, uint64_t earlier_truncation_count) {
+    return files_[inode].truncation > earlier_truncation_count;
   }
-  Task<> wait_for_update(KernelInodeId inode);
-  // Returns true when the kernel has processed the replies to the requests that held the lock of
-  // `inode`, and to its CREATE. Returns false after a timeout if /proc does not show the caller.
-  Task<bool> wait_for_locked_replies(KernelInodeId inode);
-  // The same, but only if `forced_size` has a value, which it also loses after the timeout.
-  Task<> wait_for_forced_size(KernelInodeId inode);
-  // Follows wait_for_locked_replies(). Returns false if the caller of the last of those replies can
-  // still raise the size above `size`: a write drops its pages first.
-  Task<bool> wait_for_extension(KernelInodeId inode, uint64_t size);
-  Task<> wait_for_stores(KernelInodeId inode);
-  // Removes the earlier sizes from the append offsets, unless an append can still be using one.
-  Task<> narrow_append_offsets(KernelInodeId inode);
-  // Returns true when the thread `thread_id` has also zeroed and dropped the pages that its reply
-  // about `inode` makes it drop. Returns false after a
-  // timeout. That thread can wait for a page READ.
-  Task<bool> wait_for_page_truncation(KernelInodeId inode, uint32_t thread_id,
-                                      bool holds_inode_lock);
 
-  // Returns when the cached size of `inode` is at least `size`. Waits for no request.
-  Task<> store_size(KernelInodeId inode, uint64_t size);
-  // Raises it above kMaxFileSize, after the callers of the earlier replies have used it.
-  Task<> inflate_size(KernelInodeId inode);
+  // Returns when the cached size is at least `size`, or the file has been truncated below that.
+  // Waits for no lock of the cluster.
+  Task<> raise_size(KernelInodeId inode, uint64_t size);
+  // These three return false if `deadline` expires first.
+  Task<bool> wait_for_state(KernelInodeId inode, std::function<bool(const CachedSize&)> is_reached,
+                            TimePoint deadline = TimePoint::max());
+  Task<bool> wait_for_callers(KernelInodeId inode, TimePoint deadline = TimePoint::max());
+  // Returns true when the call of the last locked request has ended, or another has arrived.
+  Task<bool> wait_for_locked_call(KernelInodeId inode, TimePoint deadline);
+
+  // No STORE that starts during a drain holds a lookup count.
+  [[nodiscard]] bool has_lookup_counts() const { return stores_.get_task_count() > 0; }
+  Task<> release_lookup_counts() { return stores_.join(); }
+  // No step starts afterward, and all waits end.
+  void stop();
 
  private:
-  // Counts as a running STORE while the result exists.
-  [[nodiscard]] std::shared_ptr<void> begin_store(KernelInodeId inode);
-  Task<bool> wait_for_caller(uint32_t thread_id, WorkerThreads::Job* barrier,
-                             std::function<bool()> is_obsolete, bool includes_page_waits = false);
-  std::shared_ptr<WorkerThreads::Job> start_lock_barrier(KernelInodeId inode);
-  Task<> drop_pages(KernelInodeId inode);
-  Task<> run_invalidation(KernelInodeId inode, std::shared_ptr<bool> is_finished);
-  Task<> run_update(KernelInodeId inode, uint64_t request_id, Task<> update);
-  Task<> store_latest_size(KernelInodeId inode, std::function<uint64_t()> get_size);
+  struct File {
+    CachedSize size;
+    LockHistory history;
+    uint64_t serial_number = 0;  // Tells the steps of an earlier inode with the same identifier.
+    uint64_t truncation = 0;     // `truncation_count_` after the last one.
+    KernelInodeId creation_parent = 0;
+    KernelInodeId last_created_inode = 0;  // Of a directory.
+    uint32_t creating_thread_id = 0;
+  };
 
-  EventLoop& loop_;
-  FuseChannel channel_;
-  WorkerThreads& workers_;
-  PageInvalidator& pages_;
-  boost::unordered_flat_map<KernelInodeId, CachedSize> inodes_;
-  WaitQueue update_finished_;
-  TaskScope invalidations_;
+  struct Step {
+    SizeStep kind{};
+    KernelInodeId inode = 0;
+    uint64_t serial_number = 0;
+  };
+
+  // Returns null if the kernel has forgotten the inode since the start of `step`.
+  File* find_file(const Step& step);
+  void start_steps(KernelInodeId inode, File& file);
+  void notify_waiters(KernelInodeId inode);
+  Task<> run_step(Step step, bool has_lookup_count);
+  Task<> store_size(Step step);
+  Task<> drop_pages(Step step);
+  Task<> pass_lock(Step step);
+  Task<std::optional<uint64_t>> run_job(WorkerJobKind kind, KernelInodeId inode);
+  Task<std::optional<uint64_t>> force_size(Step step);
+  Task<> unblock_caller(KernelInodeId inode);
+
+  Dependencies services_;
+  boost::unordered_flat_map<KernelInodeId, File> files_;
+  std::map<KernelInodeId, WaitQueue> waiters_;
+  uint64_t last_serial_number_ = 0;
+  uint64_t truncation_count_ = 0;
+  bool is_stopped_ = false;
+  TaskScope steps_;
+  TaskScope stores_;  // The steps with a lookup count.
 };
 
 }  // namespace rollfs

@@ -68,10 +68,10 @@ std::optional<bool> find_write_rollback(pid_t thread_id) {
 }  // namespace
 
 void CallerIntent::record_failed_write(const Request& request) {
-  const CachedSize& cached = sizes_.get_state(request.header.nodeid);
-  failed_writes_[request.header.nodeid] = {
-      request.header.pid, request.get_argument<fuse_write_in>().fh, cached.min_append_offset,
-      cached.max_append_offset, cached.locked_request_count};
+  const KernelInodeId inode = request.header.nodeid;
+  failed_writes_[inode] = {request.header.pid, request.get_argument<fuse_write_in>().fh,
+                           sizes_.get_state(inode).get_append_offsets(),
+                           sizes_.get_lock_history(inode).request_count};
 }
 
 Task<std::optional<bool>> CallerIntent::is_write_rollback(const Request& request) {
@@ -80,12 +80,11 @@ Task<std::optional<bool>> CallerIntent::is_write_rollback(const Request& request
   const auto found = failed_writes_.find(inode);
   const bool follows_failed_write =
       found != failed_writes_.end() && found->second.thread_id == request.header.pid &&
-      found->second.file_handle == input.fh && input.size >= found->second.min_size &&
-      input.size <= found->second.max_size &&
-      sizes_.get_state(inode).locked_request_count == found->second.locked_request_count + 1;
+      found->second.file_handle == input.fh && found->second.sizes.contains(input.size) &&
+      sizes_.get_lock_history(inode).request_count == found->second.locked_request_count + 1;
   // A rollback reads the cached size under the lock of the inode, like an append. The bounds can
   // be too high after a failed WRITE: the kernel ignores the later WRITEs of the same call.
-  const bool may_be_cached_size = sizes_.get_state(inode).may_be_append_offset(input.size);
+  const bool may_be_cached_size = sizes_.may_be_append_offset(inode, input.size);
   if (found == failed_writes_.end() && !may_be_cached_size) {
     co_return false;
   }

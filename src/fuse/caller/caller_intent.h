@@ -31,9 +31,7 @@ class CallerIntent {
   struct FailedWrite {
     uint32_t thread_id = 0;
     uint64_t file_handle = 0;
-    // The bounds of the cached size since the write began.
-    uint64_t min_size = 0;
-    uint64_t max_size = 0;
+    SizeBounds sizes;  // Those that the kernel has cached since the write began.
     uint64_t locked_request_count = 0;
   };
 

@@ -6,7 +6,6 @@
 #include "fuse/caller/file_transfers.h"
 #include "fuse/caller/process_scan.h"
 #include "fuse/mapping/writable_pages.h"
-#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {
@@ -109,8 +108,7 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
   if (find_resized_inode(request) != inode && !access.reply_pin_) {
     // Overlapping pins would never let another node have the file. But the thread of a pin can be
     // waiting for a READ, and that for a refetch.
-    const bool may_overlap = request.is_page_read() || is_internal_caller(request.header.pid);
-    while ((file->reply_pin_count > 0 && !may_overlap) || file->is_flushing) {
+    while ((file->reply_pin_count > 0 && !request.worker_job) || file->is_flushing) {
       co_await file->changed.wait();
     }
     // A forwarded write ends only if its server gets the lock, so the pin follows it.
@@ -212,6 +210,12 @@ Task<> WritablePages::begin_truncation(KernelInodeId inode, Access& access) {
   while (file && file->reply_pin_count > 0 && file->state == PageState::kNone) {
     co_await file->changed.wait();
   }
+  // After an extension, the READs for which that thread waits would have to fail.
+  constexpr Duration kPinTimeout = 100ms;
+  for (const TimePoint deadline = services_.loop.get_time() + kPinTimeout;
+       file && file->reply_pin_count > 0 && services_.loop.get_time() < deadline;) {
+    co_await file->changed.wait_until(deadline);
+  }
   access.change_.emplace(*this, inode);
   if (file) {
     start_flush(*file);
@@ -283,8 +287,9 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     }
     // A write-back zeroes the cached page beyond the kernel's size. See ReplySizeGuard.
     const uint64_t size = CO_TRY(co_await filesystem_->get_attributes(id)).size;
-    const auto get_size = [&] { return file.version == version ? size : 0; };
-    co_await services_.sizes.raise_before_reply(request, inode, get_size);
+    if (file.version == version) {
+      co_await services_.sizes.raise_size(inode, std::min(size, range.end));
+    }
     const Result<> result =
         co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
     if (result || result.error().code != ENOSPC) {

@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "fuse/protocol/reply_body.h"
-#include "fuse/worker/internal_call.h"
 
 namespace rollfs {
 namespace {
@@ -31,12 +30,11 @@ bool has_timeout(const TrackedReply& reply) {
 
 KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
                                          WorkerThreads& workers, InodeTable& table,
-                                         SizeUpdater& sizes,
+
                                          std::unique_ptr<PauseGuard> pause_guard)
     : loop_(loop),
       channel_(channel),
       table_(table),
-      sizes_(sizes),
       pause_guard_(std::move(pause_guard)),
       replies_(loop, workers,
                [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
@@ -52,7 +50,7 @@ Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
     co_return;  // The end of either block needs the lock that this thread holds.
   }
   co_await names_.wait_until_unblocked(request.header.nodeid);
-  if (!is_internal_caller(request.header.pid)) {
+  if (!request.worker_job) {
     co_await pins_.wait_until_unblocked(request, phase);
   }
 }
@@ -90,36 +88,6 @@ Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimeP
                       : 0s;
 }
 
-bool KernelMetadataCache::needs_size_update(const Request& request, const Reply& reply) {
-  const auto* body = std::get_if<fuse_attr_out>(&reply.body);
-  if (body == nullptr || !S_ISREG(body->attr.mode)) {
-    return false;
-  }
-  const KernelInodeId inode = request.header.nodeid;
-  if (sizes_.is_updating(inode)) {
-    return true;
-  }
-  return request.header.opcode == FUSE_GETATTR &&
-         (sizes_.may_precede_extension(request) || sizes_.needs_update(inode, body->attr.size) ||
-          (sizes_.may_be_smaller(request, inode, body->attr.size) &&
-           table_.get_inode(inode).open_count > 0));
-}
-
-Task<bool> KernelMetadataCache::update_size(const Request& request, Reply& reply) {
-  const KernelInodeId inode = request.header.nodeid;
-  if (sizes_.is_updating(inode)) {
-    co_await sizes_.wait_for_update(inode);
-    co_return request.header.opcode != FUSE_GETATTR;
-  }
-  get_state(inode).attributes.record_discarded_reply();
-  reply.max_attribute_duration = 0s;  // The lock of the file can be revoked meanwhile.
-  const uint64_t size = std::get<fuse_attr_out>(reply.body).attr.size;
-  const uint64_t max_size = std::max(size, sizes_.get_state(inode).max_size);
-  const bool is_raised = co_await sizes_.try_raise_size(request, size);
-  reply.has_outdated_size = sizes_.get_state(inode).max_size > max_size;
-  co_return is_raised;
-}
-
 void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
                                      TimePoint lease_expiry) {
   record_attributes(request, reply, inode);
@@ -151,7 +119,6 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
       entry != nullptr && entry->nodeid != 0 && known_inode.lookup_count == 1) {
     state.attributes = AttributeTracker(entry->attr);
     state.pending_timeout_count = 0;
-    sizes_.add_inode(inode, entry->attr.size);
     return;
   }
   if (attributes != nullptr) {
@@ -161,27 +128,23 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
       // The kernel must not store the reply, which would let a path walk omit its GETATTR.
       reply.max_attribute_duration = 0s;
       channel_.invalidate_attributes(inode);
-    } else if (reply.has_outdated_size ||
-               (request.header.opcode == FUSE_LOOKUP && known_inode.open_count > 0 &&
-                (sizes_.may_be_smaller(request, inode, attributes->size) ||
-                 sizes_.get_state(inode).may_exceed(attributes->size)))) {
+    } else if (reply.has_outdated_size) {
       reply.max_attribute_duration = 0s;
       discard_attributes(inode);  // See ReplySizeGuard.
     } else if (!state.attributes.has_stored_attributes()) {
       reply.max_attribute_duration = 0s;
-      defer_storing(request, *attributes, inode);
+      defer_storing(request, reply, inode);
     }
   }
-  sizes_.record_reply(request, reply, inode);
 }
 
 // An invalidation suspends the timeout of the old attributes, and the kernel resumes it just before
 // it stores a reply, even one without a timeout. So until that timeout ends, an invalidation makes
 // the kernel discard the replies that only a stat() needs.
-void KernelMetadataCache::defer_storing(const Request& request, const fuse_attr& attributes,
+void KernelMetadataCache::defer_storing(const Request& request, const Reply& reply,
                                         KernelInodeId inode) {
   MetadataState& state = get_state(inode);
-  if (sizes_.has_shrunk(inode, attributes.size) || !state.attributes.has_stored_permissions()) {
+  if (reply.has_smaller_size || !state.attributes.has_stored_permissions()) {
     state.attribute_expiry = {};  // The kernel needs these for appends and permission checks.
   } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
              (state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry)) {
@@ -269,10 +232,7 @@ void KernelMetadataCache::record_invalidation(MetadataState& state) {
   }
 }
 
-void KernelMetadataCache::erase_inode(KernelInodeId inode) {
-  replies_.erase_inode(inode);
-  sizes_.erase_inode(inode);
-}
+void KernelMetadataCache::erase_inode(KernelInodeId inode) { replies_.erase_inode(inode); }
 
 // After these requests the kernel expires its cached attributes, but still accepts the reply to
 // an earlier GETATTR, which its thread can process later. An invalidation makes it discard that.

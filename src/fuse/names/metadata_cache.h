@@ -3,7 +3,6 @@
 
 #include <memory>
 
-#include "fuse/attributes/size_updater.h"
 #include "fuse/names/name_pins.h"
 #include "fuse/names/pause_guard.h"
 #include "fuse/protocol/request_queue.h"
@@ -14,8 +13,7 @@ namespace rollfs {
 class KernelMetadataCache {
  public:
   KernelMetadataCache(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
-                      InodeTable& table, SizeUpdater& sizes,
-                      std::unique_ptr<PauseGuard> pause_guard);
+                      InodeTable& table, std::unique_ptr<PauseGuard> pause_guard);
 
   NameRevoker& get_name_revoker() { return names_; }
   [[nodiscard]] const NameRevoker& get_name_revoker() const { return names_; }
@@ -37,10 +35,6 @@ class KernelMetadataCache {
     return request.header.opcode == FUSE_GETATTR && is_blocked(request.header.nodeid);
   }
   Task<> wait_until_unblocked(const Request& request);
-  // True if update_size() must precede `reply`.
-  bool needs_size_update(const Request& request, const Reply& reply);
-  // Returns false if `request`, then a GETATTR, must be executed again.
-  Task<bool> update_size(const Request& request, Reply& reply);
   // Call before the reply to `request` is sent, whatever its result.
   void invalidate_changed_attributes(const Request& request);
   // Sends the successful `reply`, which describes `inode`, with timeouts that end before
@@ -80,7 +74,7 @@ class KernelMetadataCache {
 
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
   void discard_attributes(KernelInodeId inode);
-  void defer_storing(const Request& request, const fuse_attr& attributes, KernelInodeId inode);
+  void defer_storing(const Request& request, const Reply& reply, KernelInodeId inode);
   void choose_timeouts(const Request& request, Reply& reply, TimePoint lease_expiry,
                        TrackedReply& tracked);
   void record_processed_reply(TrackedReply reply);
@@ -91,7 +85,6 @@ class KernelMetadataCache {
   EventLoop& loop_;
   FuseChannel channel_;
   InodeTable& table_;
-  SizeUpdater& sizes_;
   std::unique_ptr<PauseGuard> pause_guard_;
   EntryCachePolicy policy_;
   ReplyTracker replies_;

@@ -55,8 +55,11 @@ struct Request {
   // The call of this WRITE has RWF_APPEND or RWF_NOAPPEND, which reverses the descriptor's
   // O_APPEND.
   bool overrides_append_mode = false;
-  Duration refetch_duration{0};  // Of the finished attempts of ReplySizeGuard::lower_size().
   EndCheck end_check = EndCheck::kNone;  // Applies while those flags are unknown.
+  // These three are for ReplySizeGuard. Each execution resets the first two.
+  uint64_t truncation_count = 0;
+  bool has_size_pin = false;
+  bool has_waited_for_size = false;
   // The job of the MountWorker that has caused the request, which can concern another inode.
   std::optional<WorkerJobKey> worker_job;
 
@@ -136,6 +139,7 @@ struct Reply {
   Duration max_name_duration{0};
   Duration max_attribute_duration{0};
   bool has_outdated_size = false;  // The kernel must not store the attributes.
+  bool has_smaller_size = false;   // It should store them at once.
 };
 
 }  // namespace rollfs

@@ -96,7 +96,7 @@ void FailedAppends::record_io_error(const Request& request) {
     return;
   }
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(request.header.pid);
-  if (may_continue_append(request, call, sizes_.get_state(caller->inode).last_write_size)) {
+  if (may_continue_append(request, call, sizes_.get_lock_history(caller->inode).last_write_size)) {
     if (is_ring_request(request, call)) {
       caller->thread_id = 0;  // Any thread can run the next submission.
     }

@@ -44,6 +44,7 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
 }
 
 Task<> KernelSession::reject_request(PendingRequest& request, int error_code) {
+  co_await open_files_.get_size_guard().remove_inflation(request);
   co_await scheduler_.confirm_lease();
   if (request.state == RequestState::kRunning) {
     send_error(request, error_code);
@@ -69,6 +70,8 @@ Task<> KernelSession::start_execution(PendingRequest& request) {
 }
 
 Task<Result<Reply>> KernelSession::call_operation(PendingRequest& request) {
+  request.truncation_count = sizes_.get_truncation_count();
+  request.has_size_pin = false;
   return (*operations_.*Operations::find_handler(request.header.opcode).execute)(request);
 }
 
@@ -81,18 +84,34 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
-         request.is_size_query() || has_failed_end_check(request, reply) ||
-         ownership_.needs_verification(request, reply) ||
-         (reply && (permissions_.needs_refresh(request, *reply) ||
-                    writable_pages_.must_delay_open(request) ||
-                    metadata_cache_.needs_size_update(request, *reply) ||
-                    open_files_.get_size_guard().needs_preparation(request, *reply) ||
-                    mapped_reads_.may_lose_data(request))) ||
+         open_files_.get_size_guard().needs_preparation(request, reply) ||
+         has_failed_end_check(request, reply) || ownership_.needs_verification(request, reply) ||
+         (reply &&
+          (permissions_.needs_refresh(request, *reply) ||
+           writable_pages_.must_delay_open(request) || mapped_reads_.may_lose_data(request))) ||
          !has_lease();
 }
 
 Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages::Access& access,
                                          Result<Reply>& reply, bool needs_completion) {
+  if (!co_await verify_result(request, reply, needs_completion)) {
+    co_return false;
+  }
+  // The result may be cached only if this task has not waited for the lease.
+  for (bool is_current = true; co_await prepare_kernel(request, access, reply);
+       is_current = false) {
+    if (co_await scheduler_.confirm_lease()) {
+      co_return send_if_valid(request, access, reply, is_current);
+    }
+    if (request.is_page_read() || mapped_reads_.may_lose_data(request)) {
+      break;
+    }
+  }
+  co_return false;
+}
+
+Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& reply,
+                                        bool needs_completion) {
   if (has_failed_end_check(request, reply) && request.state == RequestState::kRunning) {
     const Result<> resolution = co_await open_files_.resolve_append_mode(request);
     if (resolution) {
@@ -105,8 +124,7 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
     co_return false;
   }
   if (needs_completion) {
-    co_await open_files_.complete_request(request, *reply,
-                                          request.state == RequestState::kAbandoned);
+    co_await open_files_.complete_request(request, *reply);
   }
   if (reply && permissions_.needs_refresh(request, *reply)) {
     co_await permissions_.refresh_permissions(request, *reply);
@@ -121,22 +139,11 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
       reply = Failure(result.error());
     }
   }
-  ReplySizeGuard& size_guard = open_files_.get_size_guard();
-  if (reply && size_guard.needs_smaller_size(request, *reply)) {
-    const Result<> result = co_await size_guard.lower_size(request, *reply, access);
-    if (result) {
-      co_return false;
-    }
-    reply = Failure(result.error());
-  }
-  if (reply && metadata_cache_.needs_size_update(request, *reply) &&
-      !co_await metadata_cache_.update_size(request, *reply)) {
-    co_return false;
-  }
-  if (reply && request.state == RequestState::kRunning &&
-      size_guard.needs_preparation(request, *reply)) {
-    co_await size_guard.prepare_reply(request, *reply, access);
-  }
+  co_return true;
+}
+
+Task<bool> KernelSession::prepare_kernel(PendingRequest& request, WritablePages::Access& access,
+                                         Result<Reply>& reply) {
   if (reply && writable_pages_.must_delay_open(request)) {
     co_await writable_pages_.delay_open(request, access);
   }
@@ -146,25 +153,28 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
       reply = Failure(result.error());
     }
   }
-  // The result may be cached only if this task is not suspended again.
-  const bool is_current = co_await scheduler_.confirm_lease();
-  if (request.is_page_read() && (!is_current || pages_.is_invalidating(request.header.nodeid) ||
-                                 (reply && !writable_pages_.can_send_pages(request, access)))) {
+  if (ReplySizeGuard& size_guard = open_files_.get_size_guard();
+      request.state == RequestState::kRunning && size_guard.needs_preparation(request, reply) &&
+      !co_await size_guard.prepare_reply(request, reply, access)) {
+    co_return false;
+  }
+  if (request.is_page_read() && pages_.is_invalidating(request.header.nodeid)) {
     count_probe("fuse.page_read_repeated");
     co_await pages_.wait_for_invalidation(request.header.nodeid);
     co_return false;
   }
-  if (reply && request.is_size_query() && sizes_.get_state(request.header.nodeid).is_inflated() &&
-      size_guard.needs_smaller_size(request, *reply)) {
-    co_return false;
-  }
+  co_return true;
+}
+
+bool KernelSession::send_if_valid(PendingRequest& request, WritablePages::Access& access,
+                                  Result<Reply>& reply, bool is_current) {
   if (request.state != RequestState::kRunning ||
-      (!is_current && mapped_reads_.may_lose_data(request))) {
-    co_return false;
+      (request.is_page_read() && reply && !writable_pages_.can_send_pages(request, access))) {
+    return false;
   }
   send_result(request, reply, is_current);
-  size_guard.record_reply(request, reply, access);
-  co_return true;
+  open_files_.get_size_guard().keep_pin(request, access);
+  return true;
 }
 
 Task<> KernelSession::reply_or_repeat(PendingRequest& request, WritablePages::Access access,
@@ -232,11 +242,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     metadata_cache_.invalidate_attributes(inode);
     result->max_attribute_duration = 0s;
   }
-  // A stat() that has found its attributes valid would return a size that is inflated just then.
-  if (open_files_.get_size_guard().has_unannounced_changes(inode)) {
-    result->max_attribute_duration = 0s;
-  }
-  open_files_.correct_reply(request, *result);
+  open_files_.correct_reply(request, *result, inode);
   // No write can tear a cached read of a snapshot.
   if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail &&
       !supports_shared_mappings(init_responder_.get_protocol().value())) {

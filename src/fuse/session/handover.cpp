@@ -30,10 +30,7 @@ Task<> KernelSession::restrict_caching() {
   co_await writable_pages_.flush_all();
 }
 
-void KernelSession::lift_caching_restriction() {
-  metadata_cache_.lift_caching_restriction();
-  open_files_.get_size_inflater().enable();
-}
+void KernelSession::lift_caching_restriction() { metadata_cache_.lift_caching_restriction(); }
 
 // The successor inherits no writable page, so it needs neither their pins nor their reservations.
 Task<Result<>> KernelSession::suspend() {
@@ -45,13 +42,12 @@ Task<Result<>> KernelSession::suspend() {
     retry_deadline_ = loop_.get_time() + kRetryDrainTimeout;
     scheduler_.set_paused(true);
   }
-  SizeInflater& inflater = open_files_.get_size_inflater();
   while (mode_ == Mode::kDraining &&
          (scheduler_.has_running_requests() || is_finishing_retries() ||
-          !writable_pages_.is_idle() || !inflater.is_idle() || !page_watcher_.is_idle())) {
+          !writable_pages_.is_idle() || sizes_.has_lookup_counts() || !page_watcher_.is_idle())) {
     co_await finish_retries();
     co_await scheduler_.join();
-    co_await inflater.join();
+    co_await sizes_.release_lookup_counts();
     co_await writable_pages_.flush_all();
     co_await page_watcher_.release_all_files();
   }
@@ -132,7 +128,6 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
   TRY(DescriptorCounts::check_all_counted(reader));
-  open_files_.get_size_inflater().inherit_files();
   reader.restore_component(kInflatedSizeSection, open_files_.get_size_inflater());
   reader.restore_component(kProgramSection, open_files_.get_program_guard());
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());

@@ -83,6 +83,7 @@ void KernelSession::erase_inode_state(KernelInodeId inode) {
   store_errors_.erase_inode(inode);
   reconciler_.erase_inode(inode);
   metadata_cache_.erase_inode(inode);
+  sizes_.erase_inode(inode);
 }
 
 }  // namespace rollfs

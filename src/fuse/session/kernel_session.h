@@ -123,6 +123,13 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Yields false if the request must be executed again.
   Task<bool> try_send_reply(PendingRequest& request, WritablePages::Access& access,
                             Result<Reply>& reply, bool needs_completion);
+  // Its three stages, with the same result. The first checks what the execution has assumed about
+  // the caller, the second makes the kernel's caches fit the reply, and the third never waits.
+  Task<bool> verify_result(PendingRequest& request, Result<Reply>& reply, bool needs_completion);
+  Task<bool> prepare_kernel(PendingRequest& request, WritablePages::Access& access,
+                            Result<Reply>& reply);
+  bool send_if_valid(PendingRequest& request, WritablePages::Access& access, Result<Reply>& reply,
+                     bool is_current);
   Task<> reply_or_repeat(PendingRequest& request, WritablePages::Access access, Result<Reply> reply,
                          bool needs_completion);
   Task<> repeat_execution(PendingRequest& request, WritablePages::Access access);
@@ -134,6 +141,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void submit_request(PendingRequest& request);
   Task<> execute_request(ScheduledRequest& request) override;
   void fail_request(ScheduledRequest& request, int error_code) override;
+  void fail_page_reads(KernelInodeId inode);
   void discard_result(ScheduledRequest& request) override;
   bool must_start_during_pause(ScheduledRequest& request) override;
   void release_request(ScheduledRequest& request) override;

@@ -47,7 +47,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
     recover_inode(inode);
   }
   open_files_.set_filesystem(nullptr);
-  open_files_.get_size_inflater().recover_files();
+  open_files_.recover_files();
   open_files_.get_program_guard().recover_state();
   metadata_cache_.inherit_replies();
   reconciler_.suspect_all_inodes();

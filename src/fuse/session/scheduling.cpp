@@ -1,4 +1,5 @@
 // Connects the requests of the kernel to the RequestScheduler, and watches the lease and signals.
+#include "base/log.h"
 #include "base/probe.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/session/kernel_session.h"
@@ -32,7 +33,8 @@ std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
 }  // namespace
 
 void KernelSession::submit_request(PendingRequest& request) {
-  request.is_repeatable = Operations::find_handler(request.header.opcode).is_repeatable;
+  request.is_repeatable =
+      Operations::find_handler(request.header.opcode).is_repeatable || request.worker_job;
   request.is_change = !request.is_repeatable && request.header.opcode != FUSE_FSYNC &&
                       request.header.opcode != FUSE_FSYNCDIR;
   pages_.begin_request(request);
@@ -59,6 +61,22 @@ void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
   send_error(to_pending(request), error_code == EINTR && keeps_dentries ? ECANCELED : error_code);
 }
 
+void KernelSession::fail_page_reads(KernelInodeId inode) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (PendingRequest& request = *next++; request.is_page_read() &&
+                                           request.header.nodeid == inode &&
+                                           request.state == RequestState::kRunning && has_lease()) {
+      count_probe("fuse.page_read_failed_for_caller");
+      const auto read = request.get_argument<fuse_read_in>();
+      log_warning(
+          "the page READ of {} bytes at offset {} of inode {} fails: it can block a change of the "
+          "cached size",
+          read.size, read.offset, table_.get_inode(inode).id.number);
+      scheduler_.try_abandon_request(request, EIO);
+    }
+  }
+}
+
 void KernelSession::discard_result(ScheduledRequest& request) {
   open_files_.cancel_open(to_pending(request));
   undo_lookup(to_pending(request));
@@ -71,7 +89,7 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
   return mode_ != Mode::kSuspended &&
          ((is_draining && writable_pages_.is_needed_for_flush(to_pending(request))) ||
           (mode_ == Mode::kDraining &&
-           open_files_.get_size_guard().blocks_refetch(to_pending(request))) ||
+           open_files_.get_size_guard().blocks_size_change(to_pending(request))) ||
           (is_draining && table_.get_inode(to_pending(request).header.nodeid).is_directory &&
            is_finishing_retries()) ||
           to_pending(request).worker_job);

@@ -1,4 +1,4 @@
-"""Shows that the position after an RWF_APPEND is wrong if the call starts without a lease.
+"""The position after an RWF_APPEND is right if the call starts without a lease.
 
 No other node changes the file. --control injects no fault.
 """

@@ -1,4 +1,4 @@
-"""Shows that sendfile() on a fenced node ends early if that node has the file open with O_APPEND.
+"""sendfile() on a fenced node does not end early if that node has the file open with O_APPEND.
 
 --control injects no fault.
 """
