@@ -23,3 +23,9 @@ rose from 0 to 2 per 3 s to 6 to 13.
 
 **Test:** `regressions/untraced_rename_has_no_effect.py`; `known_issues/untraced_contended_renames.py` for the
 errors.
+
+**In 1.3.0:** Without access to the parent, the daemon passes its lock with a notification instead of guessing. The errors are a [limit](../../docs/limits.md#names-and-locks).
+
+The slower jobs of the worker process exposed another false success, 14 times in 40 runs of 3 s. A trace showed the order: the rename's first lookup moves the dentry back,
+the earlier revalidation of a directory move then gives the table the new name, and the rename's second lookup passes as a revalidation. The target of a running move
+no longer counts as cached: 0 times in 80 runs. The first guess, an overtaken `stat`, is closed too, but did not change the rate. Nor did a test of `may_have_moved_back`, which is reset too early.

@@ -38,6 +38,16 @@ void NameInvalidator::release_nameless_inode(KernelInodeId inode) {
   }
 }
 
+Task<bool> NameInvalidator::try_pass_parent_locks(std::vector<Name> names) {
+  constexpr Duration kTimeout = 50ms;
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([channel = channel_, names] {
+    for (const Name& name : names) {
+      channel.wait_for_inode_lock(name.parent);
+    }
+  });
+  co_return co_await job->wait_until(loop_.get_time() + kTimeout);
+}
+
 void NameInvalidator::release_name(NameView name) {
   if (!is_stopped_) {
     queued_names_.push_back({name.parent, std::string(name.text)});

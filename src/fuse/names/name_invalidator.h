@@ -35,6 +35,9 @@ class NameInvalidator {
   void release_name(NameView name);
   // Gives an orphan without a dentry a temporary one, whose removal ends its inotify watches.
   void release_nameless_inode(KernelInodeId inode);
+  // Takes the kernel's lock of each parent through a notification, which needs no access to the
+  // mount. Returns false if that blocks.
+  Task<bool> try_pass_parent_locks(std::vector<Name> names);
   // Call after each lookup. Prunes a few idle non-directories if there are too many.
   void enforce_inode_limit();
   // Replaces `max_inode_count` with `count`, if that is less, and prunes part of the excess.

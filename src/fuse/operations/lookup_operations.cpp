@@ -78,7 +78,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     drop_entry();
     co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
   }
-  if (id && id != checked_inode) {
+  if (id && (id != checked_inode || is_check_overtaken(request, full_name, *id))) {
     std::vector<Name> other_names = list_other_names(request, full_name, *id);
     if (const std::optional<Name> source =
             resolved_names_.find_possible_source(request.header.pid, full_name, has_waited);
@@ -154,7 +154,7 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
     const LookupCaller caller = co_await inspect_caller(request);
     const ParentLockState locks = co_await probe_untraced_locks(request, pin.directory, names);
     may_move_held_dentry = (caller.is_renaming == true || locks == ParentLockState::kLocked) &&
-                           !caller.is_revalidating.value_or(table_.find_name(full_name) != 0);
+                           !caller.is_revalidating.value_or(has_dentry(full_name));
   }
   if (!may_move_held_dentry && co_await metadata_cache_.get_name_pins().must_resolve(
                                    pin, request, full_name, start_time, actual_inode)) {
@@ -164,6 +164,9 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   if (!attributes || attributes->link_count == 0 ||
       !table_.get_inode(table_.find_inode(pin.directory)).has_reference) {
     co_return co_await lookup_name(request, name, /*ignores_pin=*/true);
+  }
+  if (is_check_overtaken(request, full_name, pin.directory)) {
+    co_return co_await lookup_name(request, name);
   }
   count_probe("fuse.pinned_name_resolved");
   request.entry_inode = CO_TRY(table_.add_lookup(pin.directory, /*is_directory=*/true));

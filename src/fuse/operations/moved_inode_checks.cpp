@@ -19,6 +19,22 @@ std::vector<Name> Operations::list_other_names(const Request& request, NameView 
   return names;
 }
 
+// A revalidation holds no lock and moves no dentry. If it gave the table its name now, the rename's
+// own LOOKUP of that name would be taken for a revalidation too.
+bool Operations::is_check_overtaken(const Request& request, NameView name, InodeId id) const {
+  const KernelInodeId inode = table_.find_inode(id);
+  return request.header.pid == 0 && table_.get_inode(inode).is_directory &&
+         table_.find_name(name) != inode && !list_other_names(request, name, id).empty();
+}
+
+// The LOOKUP of a running move can have been such a revalidation.
+bool Operations::has_dentry(NameView name) const {
+  const KernelInodeId inode = table_.find_name(name);
+  const std::shared_ptr<NamePin> pin =
+      metadata_cache_.get_name_pins().find_pin(table_.get_inode(inode).id);
+  return inode != 0 && !(pin && pin->target && name == *pin->target);
+}
+
 void Operations::end_lookups(const Request& request) {
   if (request.header.pid != 0) {
     resolved_names_.forget_lookups(request.header.pid);
@@ -35,9 +51,21 @@ Task<LookupCaller> Operations::inspect_caller(const Request& request) {
 Task<ParentLockState> Operations::probe_untraced_locks(const Request& request, InodeId id,
                                                        std::vector<Name> names) {
   if (request.header.pid != 0) {
-    return ParentLockState::kUnknown;
+    co_return ParentLockState::kUnknown;
   }
-  return probe_parent_locks(loop_, worker_, table_, table_.find_inode(id), std::move(names));
+  const ParentLockState state =
+      co_await probe_parent_locks(loop_, worker_, table_, table_.find_inode(id), names);
+  if (state != ParentLockState::kUnknown) {
+    co_return state;
+  }
+  // A rename that takes a lock afterward holds the file only through a later reply.
+  const uint64_t lookup_count = table_.get_inode(table_.find_inode(id)).lookup_count;
+  if (co_await names_.try_pass_parent_locks(names) &&
+      table_.get_inode(table_.find_inode(id)).lookup_count == lookup_count) {
+    resolved_names_.exclude_names(0, id, names);
+    co_return ParentLockState::kUnlocked;
+  }
+  co_return ParentLockState::kLocked;
 }
 
 Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& request, NameView name,
@@ -74,7 +102,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   }
   const KernelInodeId known_inode = table_.find_name(name);
   // Some kernels ignore the error of a revalidation. Another inode makes all send a second LOOKUP.
-  if (caller.is_revalidating.value_or(known_inode != 0)) {
+  if (caller.is_revalidating.value_or(has_dentry(name))) {
     const bool has_same_inode = known_inode == table_.find_inode(file.id);
     if (is_directory && (caller.is_revalidating || has_same_inode)) {
       co_return std::nullopt;  // A directory has one dentry, and a revalidation does not move it.

@@ -84,6 +84,11 @@ class Operations {
   // See ResolvedNames::list_other_names().
   [[nodiscard]] std::vector<Name> list_other_names(const Request& request, NameView name,
                                                    InodeId id) const;
+  // True if an untraced rename can have found the directory `id` under another name since the last
+  // check of `request`.
+  [[nodiscard]] bool is_check_overtaken(const Request& request, NameView name, InodeId id) const;
+  // True if a LOOKUP of `name` by an unknown caller counts as a revalidation.
+  [[nodiscard]] bool has_dentry(NameView name) const;
   // For a request that shows the earlier lookups of its thread to be those of no rename.
   void end_lookups(const Request& request);
   Task<LookupCaller> inspect_caller(const Request& request);

@@ -1,9 +1,11 @@
 """A rename that returns 0 takes effect, also for a caller outside the daemon's PID namespace.
 
 Two nodes move one file or directory back and forth, while other untraced callers stat both names.
+The later rounds follow a lazy unmount, after which the worker cannot open their directory.
 """
 
 import os
+import subprocess
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
@@ -40,14 +42,22 @@ def check_case(roots: list[str], case: str, is_directory: bool) -> bool:
     return is_correct
 
 
+def check_rounds(roots: list[str], prefix: str) -> list[bool]:
+    return [
+        check_case(roots, f"{prefix}_{kind}{index}", kind == "directory")
+        for index in range(ROUND_COUNT)
+        for kind in ("file", "directory")
+    ]
+
+
 def run_test() -> int:
     with Cluster(1) as cluster, mount_node(cluster) as mountpoint:
         roots = [cluster.get_path(0), mountpoint]
-        results = [
-            check_case(roots, f"{kind}{index}", kind == "directory")
-            for index in range(ROUND_COUNT)
-            for kind in ("file", "directory")
-        ]
+        results = check_rounds(roots, "attached")
+        root = os.open(mountpoint, os.O_PATH)
+        subprocess.run(["umount", "--lazy", mountpoint], check=True)
+        results += check_rounds([roots[0], f"/proc/self/fd/{root}"], "detached")
+        os.close(root)
     return int(not all(results))
 
 

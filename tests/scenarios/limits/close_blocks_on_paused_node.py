@@ -1,18 +1,10 @@
-"""While its daemon is stopped, close of a read-only descriptor without locks blocks, and SIGKILL
-does not end it.
-
---control omits the pause.
-"""
+"""A killed process stays in close while its daemon is stopped, and exits when that resumes."""
 
 import multiprocessing
 import os
-import sys
 from multiprocessing.synchronize import Barrier
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
-
-IS_CONTROL = "--control" in sys.argv
-TIMEOUT = 40
 
 
 def close_file(path: str, barrier: Barrier) -> None:
@@ -31,18 +23,17 @@ def run_test() -> int:
         )
         job.start()
         barrier.wait(30)
-        if not IS_CONTROL:
-            cluster.control_node(1, "pause")
+        cluster.control_node(1, "pause")
         barrier.wait(30)
-        job.join(5)
+        job.join(1)
         job.kill()
-        job.join(TIMEOUT)
-        is_blocked = job.is_alive()
+        job.join(1)
+        states = [job.is_alive()]
         cluster.inject_fault("heal")
-    print(
-        f"process blocked in close {TIMEOUT} s after SIGKILL: expected False, actual {is_blocked}"
-    )
-    return int(is_blocked)
+        job.join(60)
+        states.append(job.is_alive())
+    print(f"alive during and after the pause: expected [True, False], actual {states}")
+    return int(states != [True, False])
 
 
 if __name__ == "__main__":
