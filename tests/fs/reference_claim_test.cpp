@@ -9,12 +9,12 @@ namespace {
 constexpr Duration kAbsenceDuration = 100s;
 
 TEST(ClaimMessageTest, HasGoldenBytes) {
-  const ClaimMessage message{1, 2, 4, 3, {{0x1211, 5}}};
+  const ClaimMessage message{1, 2, 4, 3, {{0x1211, 5}}, 6};
   const Bytes bytes = encode_claim_message(message);
   EXPECT_EQ(bytes, parse_hex("524c4c434c41494d"
                              "0100000000000000"
                              "0200000000000000"
-                             "0400000003000000"
+                             "040000000300000006000000"
                              "111200000000000005000000"));
   EXPECT_EQ(require_value(decode_claim_message(bytes)), message);
   EXPECT_EQ(get_error_code(decode_claim_message(ByteSpan(bytes).first(bytes.size() - 1))), EPROTO);
@@ -190,6 +190,26 @@ TEST_P(ReferenceClaimTest, EndsWithTheMount) {
   get_node(kHolder).kill();
   cluster_->advance_clock(ReferenceClaims::kLifetime + 2s);
   EXPECT_EQ(get_free_space(0), empty_space_);
+}
+
+using ScratchClaimTest = SmallVolumeTest;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ScratchClaimTest, testing::Range<uint64_t>(1, 4));
+
+TEST_P(ScratchClaimTest, KeepsSpaceForTheCachedDataOfANewTemporaryFile) {
+  create_file({.node_count = 3, .disk = {.size = 64 * kMiB}});
+  SimulatedNode& node = get_node(1);
+  const InodeId id = require_value(node.run_task(node.get_mount().create_temporary_file(
+                                       kRootInode, {.mode = S_IFREG})))
+                         .attributes.id;
+  const std::string data = generate_data(4 * kMiB, 1);
+  ASSERT_OK(node.write_data(id, 0, data));
+  node.crash_daemon(kAbsenceDuration);
+  fill_volume(0);
+  fill_volume(2);
+  ASSERT_FALSE(node.is_serving());
+  EXPECT_TRUE(has_content(node.read_data(id, 0, SIZE_MAX), data));
+  EXPECT_EQ(probes_.get_count("fs.cached_data_restored"), 1);
 }
 
 }  // namespace

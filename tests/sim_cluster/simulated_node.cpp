@@ -129,7 +129,8 @@ Task<> SimulatedNode::run_supervisor() {
                                  .volume_id = volume_id,
                                  .protection = protection_,
                                  .get_lease_expiry = [this] { return node_->get_lease_expiry(); },
-                                 .list_references = [this] { return mount_->list_references(); }});
+                                 .list_references = [this] { return mount_->list_references(); },
+                                 .scratch_memory = options_.scratch_memory});
     }
   }
 }

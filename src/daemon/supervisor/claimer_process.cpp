@@ -49,13 +49,15 @@ Task<Result<>> claim_recorded_references(Environment environment, const SharedSt
     }
     return (*memory)->list_references();
   };
-  co_await claim_references(environment,
-                            {.open_disk = make_disk_opener(environment, configuration.disk_location,
-                                                           configuration.node_name),
-                             .volume_id = volume_id,
-                             .protection = protection,
-                             .get_lease_expiry = [&state] { return state.lease_expiry.load(); },
-                             .list_references = list_references});
+  co_await claim_references(
+      environment,
+      {.open_disk =
+           make_disk_opener(environment, configuration.disk_location, configuration.node_name),
+       .volume_id = volume_id,
+       .protection = protection,
+       .get_lease_expiry = [&state] { return state.lease_expiry.load(); },
+       .list_references = list_references,
+       .scratch_memory = map_scratch_memory(kChildStateDescriptor).value_or(MutableByteSpan())});
   co_return {};
 }
 

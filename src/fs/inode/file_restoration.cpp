@@ -1,6 +1,7 @@
 // The part of FileData that writes the blocks which an earlier incarnation has left in the
 // ScratchJournal.
 #include "base/probe.h"
+#include "base/scope_exit.h"
 #include "fs/inode/file_data.h"
 #include "fs/operations/xattr_operations.h"
 
@@ -36,6 +37,8 @@ Task<Result<>> FileData::restore_cached_data(InodeId id) {
   if (blocks == nullptr) {
     co_return {};
   }
+  space_.get_grace_period().add_data_restorations(1);
+  const ScopeExit finish([this] { space_.get_grace_period().add_data_restorations(-1); });
   CO_TRY(co_await finish_truncation(*inode));
   const ScratchJournal::WrittenFields written = journal_.get_latest_fields(*blocks);
   const bool is_last_change = written.time > inode->get_fields().change_time;

@@ -37,6 +37,15 @@ void ScratchJournal::attach_memory(MutableByteSpan memory) {
   }
 }
 
+uint32_t ScratchJournal::count_blocks(ByteSpan memory) {
+  if (memory.size() < sizeof(Header)) {
+    return 0;
+  }
+  const std::span entries(reinterpret_cast<const Entry*>(memory.subspan(sizeof(Header)).data()),
+                          reinterpret_cast<const Header*>(memory.data())->entry_limit);
+  return std::ranges::count_if(entries, [](const Entry& entry) { return entry.sequence != 0; });
+}
+
 bool ScratchJournal::can_add(const FileBlocks& file, uint64_t block_count) const {
   return header_ != nullptr && file.size() + block_count <= entries_.size() / kMinFileCount &&
          block_count <= free_indexes_.size() + entries_.size() - header_->entry_limit;

@@ -27,6 +27,8 @@ class ScratchJournal {
 
   // `memory` has zeros, or what an earlier incarnation of the mount has left. It can be empty.
   void attach_memory(MutableByteSpan memory);
+  // Only reads `memory`, which another process may be using.
+  static uint32_t count_blocks(ByteSpan memory);
 
   // False if `block_count` more blocks do not fit, or would exceed the share of `file`.
   [[nodiscard]] bool can_add(const FileBlocks& file, uint64_t block_count) const;

@@ -94,6 +94,13 @@ Task<> GracePeriod::wait_until_unclaimed(RecordNumber number) {
   }
 }
 
+uint64_t GracePeriod::get_claimed_block_count() const {
+  constexpr uint64_t kMinBlocksPerExtentNode = 16;
+  constexpr uint64_t kMetadataBlockCount = 256;
+  const uint64_t count = data_restoration_count_ > 0 ? 0 : claims_.get_cached_block_count();
+  return count == 0 ? 0 : count + (count / kMinBlocksPerExtentNode) + kMetadataBlockCount;
+}
+
 void GracePeriod::notify_unclaimed_orphans() {
   const uint64_t release_count = claims_.get_release_count();
   if (!is_active(GraceKind::kClaimDelivery) &&

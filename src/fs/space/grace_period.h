@@ -38,6 +38,10 @@ class GracePeriod {
     return is_active(GraceKind::kClaimDelivery) || claims_.contains(number);
   }
   Task<> wait_until_unclaimed(RecordNumber number);
+  // Returns how many blocks growth must leave free for the cached data of absent mounts.
+  [[nodiscard]] uint64_t get_claimed_block_count() const;
+  // Call it with 1 and -1 around the writes of such data, which may take those blocks.
+  void add_data_restorations(int count) { data_restoration_count_ += count; }
 
   // Is negative after the end, and stands still while the disk does not answer, since no node can
   // join then.
@@ -79,6 +83,7 @@ class GracePeriod {
   std::optional<uint64_t> notified_release_count_;
   WaitQueue claim_released_;
   size_t waiting_count_ = 0;
+  int data_restoration_count_ = 0;
   TaskScope tasks_;
 };
 

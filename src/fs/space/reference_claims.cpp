@@ -13,8 +13,9 @@ struct PackedClaimHeader {
   Le64 version;
   Le32 total_range_count;
   Le32 first_range_index;
+  Le32 cached_block_count;
 };
-static_assert(sizeof(PackedClaimHeader) == 32);
+static_assert(sizeof(PackedClaimHeader) == 36);
 
 struct PackedRecordRange {
   Le64 first;
@@ -41,7 +42,8 @@ bool is_claim_message(ByteSpan bytes) { return ByteReader(bytes).read<Le64>() ==
 Bytes encode_claim_message(const ClaimMessage& message) {
   Bytes bytes;
   append_packed(bytes, PackedClaimHeader{kClaimMagic, message.claim_id, message.version,
-                                         message.total_range_count, message.first_range_index});
+                                         message.total_range_count, message.first_range_index,
+                                         message.cached_block_count});
   for (const RecordRange& range : message.ranges) {
     append_packed(bytes, PackedRecordRange{range.first, range.count});
   }
@@ -51,8 +53,12 @@ Bytes encode_claim_message(const ClaimMessage& message) {
 Result<ClaimMessage> decode_claim_message(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto header = reader.read<PackedClaimHeader>();
-  ClaimMessage message{header.claim_id, header.version, header.total_range_count,
-                       header.first_range_index};
+  ClaimMessage message{header.claim_id,
+                       header.version,
+                       header.total_range_count,
+                       header.first_range_index,
+                       {},
+                       header.cached_block_count};
   while (!reader.get_remaining().empty()) {
     const auto range = reader.read<PackedRecordRange>();
     message.ranges.push_back({range.first, range.count});
@@ -78,6 +84,7 @@ uint32_t ReferenceClaims::apply_message(const ClaimMessage& message, TimePoint n
     claim.ranges.insert(claim.ranges.end(), message.ranges.begin(), message.ranges.end());
     has_changed = true;
   }
+  claim.cached_block_count = message.cached_block_count;
   claim.expiry = now + kLifetime;
   if (has_changed && claim.ranges.size() >= claim.total_range_count) {
     ++release_count_;
@@ -88,6 +95,14 @@ uint32_t ReferenceClaims::apply_message(const ClaimMessage& message, TimePoint n
 void ReferenceClaims::remove_expired_claims(TimePoint now) {
   release_count_ +=
       std::erase_if(claims_, [now](const auto& entry) { return entry.second.expiry <= now; });
+}
+
+uint64_t ReferenceClaims::get_cached_block_count() const {
+  uint64_t count = 0;
+  for (const auto& [id, claim] : claims_) {
+    count += claim.cached_block_count;
+  }
+  return count;
 }
 
 bool ReferenceClaims::contains(RecordNumber number) const {

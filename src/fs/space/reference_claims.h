@@ -30,6 +30,7 @@ struct ClaimMessage {
   uint32_t total_range_count = 0;
   uint32_t first_range_index = 0;
   std::vector<RecordRange> ranges;
+  uint32_t cached_block_count = 0;  // Of the ScratchJournal. The mount writes them when it rejoins.
 
   bool operator==(const ClaimMessage&) const = default;
 };
@@ -50,6 +51,7 @@ class ReferenceClaims {
 
   // An incomplete claim contains every record.
   [[nodiscard]] bool contains(RecordNumber number) const;
+  [[nodiscard]] uint64_t get_cached_block_count() const;
   [[nodiscard]] bool is_empty() const { return claims_.empty(); }
   // Rises whenever contains() may have become false for a record.
   [[nodiscard]] uint64_t get_release_count() const { return release_count_; }
@@ -59,6 +61,7 @@ class ReferenceClaims {
     uint64_t version = 0;
     uint32_t total_range_count = 0;
     std::vector<RecordRange> ranges;
+    uint32_t cached_block_count = 0;
     TimePoint expiry;
   };
 

@@ -399,7 +399,7 @@ bool SpaceManager::must_return_reserve(SpacePriority priority) const {
 // The pool stays if the volume has more free blocks than all pools can hold. The lock is in EX so
 // that no overwrite frees borrowed blocks afterward.
 Task<Result<>> SpaceManager::return_reserve() {
-  const int64_t free_count = CO_TRY(co_await read_free_block_count());
+  const int64_t free_count = CO_TRY(co_await read_unclaimed_block_count());
   if (std::cmp_less(free_count,
                     blocks_.get_available_count() + blocks_.get_quarantined_count() +
                         (volume_.view->members.size() * kMaxBatchesPerPool * block_batch_size_))) {
@@ -541,8 +541,9 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
 // Copy-on-write takes a block from the reserve of one group and frees one in another. Growth would
 // drain the reserve through such blocks, unless it also respected the total of the volume.
 Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_reserve) {
-  if (!may_use_reserve && volume_.get_loop().get_time() >= next_usage_check_) {
-    const int64_t free_count = CO_TRY(co_await read_free_block_count());
+  if (!may_use_reserve && (volume_.get_loop().get_time() >= next_usage_check_ ||
+                           grace_period_.get_claimed_block_count() > 0)) {
+    const int64_t free_count = CO_TRY(co_await read_unclaimed_block_count());
     const auto pool_count =
         static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count() +
                              blocks_.count_withheld_blocks());
@@ -573,6 +574,11 @@ Task<Result<int64_t>> SpaceManager::read_free_block_count() {
   }
   co_return static_cast<int64_t>(get_unreserved_block_count(volume_.superblock)) -
       used.value_or(UsedUnits()).block_count;
+}
+
+Task<Result<int64_t>> SpaceManager::read_unclaimed_block_count() {
+  const int64_t free_count = CO_TRY(co_await read_free_block_count());
+  co_return free_count - static_cast<int64_t>(grace_period_.get_claimed_block_count());
 }
 
 Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_fragment_count) {

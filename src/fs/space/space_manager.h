@@ -130,6 +130,7 @@ class SpaceManager : private LockHooks {
   Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
   Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve);
   Task<Result<int64_t>> read_free_block_count();
+  Task<Result<int64_t>> read_unclaimed_block_count();  // Less what absent mounts need.
 
   // Returns one batch to the groups. Yields false if there was no surplus.
   Task<Result<bool>> return_blocks(uint64_t keep_count, size_t max_fragment_count);

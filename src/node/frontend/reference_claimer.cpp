@@ -1,6 +1,7 @@
 #include "node/frontend/reference_claimer.h"
 
 #include "base/probe.h"
+#include "fs/inode/scratch_journal.h"
 #include "fs/space/grace_period.h"
 #include "membership/read_superblock.h"
 #include "membership/view_store.h"
@@ -70,6 +71,7 @@ class ReferenceClaimer {
       return;
     }
     next_update_time_ = now + kRenewalInterval;
+    cached_block_count_ = ScratchJournal::count_blocks(mount_.scratch_memory);
     if (auto ranges = make_record_ranges(mount_.list_references()); ranges != ranges_) {
       count_probe("frontend.references_claimed");
       ranges_ = std::move(ranges);
@@ -114,7 +116,8 @@ class ReferenceClaimer {
                               .version = version_,
                               .total_range_count = static_cast<uint32_t>(ranges_.size()),
                               .first_range_index = static_cast<uint32_t>(first_index),
-                              .ranges = {part.begin(), part.end()}});
+                              .ranges = {part.begin(), part.end()},
+                              .cached_block_count = cached_block_count_});
     const Bytes response = CO_TRY(co_await run_with_timeout(
         environment_.loop, kCallTimeout,
         perform_call(environment_, secret_, std::move(address), make_inspection_call(request))));
@@ -126,6 +129,7 @@ class ReferenceClaimer {
       co_return {};
     }
     ranges_.clear();
+    cached_block_count_ = 0;
     ++version_;
     for (const Member& member : view_->members) {
       tasks_.spawn(send_withdrawal({member.host, member.port}));
@@ -145,6 +149,7 @@ class ReferenceClaimer {
   ViewPointer view_;
   WaitQueue view_changed_;
   std::vector<RecordRange> ranges_;
+  uint32_t cached_block_count_ = 0;
   uint64_t version_ = 0;
   TimePoint next_update_time_ = TimePoint::min();
   std::map<NodeId, TaskScope> senders_;

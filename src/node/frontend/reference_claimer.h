@@ -13,6 +13,7 @@ struct ClaimingMount {
   const ReferenceProtection& protection;
   std::function<TimePoint()> get_lease_expiry;
   std::function<std::vector<RecordNumber>()> list_references;
+  ByteSpan scratch_memory;  // See ScratchJournal.
 };
 
 // Claims the references of `mount` from the eviction of its node on. Withdraws the claim and
