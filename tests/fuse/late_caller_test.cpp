@@ -90,6 +90,15 @@ class LateCallerTest : public MountedSession {
     co_await session_->update_size(id, size, /*may_have_shrunk=*/false);
   }
 
+  // Also leaves time for a call that `function` starts.
+  Task<> run_after_replies(std::function<void()> function) {
+    while (session_->get_backlog().count > 0) {
+      co_await sleep_until(SystemClock().get_time() + 1ms);
+    }
+    function();
+    co_await sleep_until(SystemClock().get_time() + 100ms);
+  }
+
   Task<> recall_file(InodeId id, std::string name) {
     session_->recall_file(id);
     while (filesystem_.get_file(name).is_pinned) {
@@ -114,6 +123,29 @@ class LateCallerTest : public MountedSession {
 TEST(ProgressDetectorTest, WorkerThatInspectsItselfHasProcessedItsReply) {
   EXPECT_TRUE(
       ProgressDetector().add_sample(read_thread_activity(::gettid()).value_or(ThreadActivity())));
+}
+
+// The kernel stores the mode of a SETATTR reply even after that of a later reply.
+TEST_F(LateCallerTest, PermissionCheckFollowsAnEarlierChangeOfAttributes) {
+  const InodeId id = create_remotely("file", "", S_IFREG | 0777);
+  const FileDescriptor file = open_file("file", O_PATH);
+  auto caller = start_blocked_call("set_attributes", [&] {
+    EXPECT_TRUE(pin_to_last_cpu());
+    EXPECT_EQ(::fchownat(file.get(), "", 0, 0, AT_EMPTY_PATH), 0);
+    return FileDescriptor();
+  });
+  std::future<int> error;
+  const auto check_new_mode = [&] {
+    session_->invalidate_attributes(id);
+    filesystem_.get_file("file").attributes.mode = S_IFREG | 0666;
+    error = std::async(std::launch::async,
+                       [&] { return get_errno(::faccessat(file.get(), "", X_OK, AT_EMPTY_PATH)); });
+  };
+  overtake_open(std::move(caller), [&] { return run_after_replies(check_new_mode); });
+  EXPECT_EQ(error.get(), EACCES);
+  struct statx status{};
+  ASSERT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MODE, &status), 0);
+  EXPECT_EQ(status.stx_mode, S_IFREG | 0666);
 }
 
 TEST_F(LateCallerTest, AbsentNameIsFoundAfterItsCreation) {

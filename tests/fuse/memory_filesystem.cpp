@@ -60,6 +60,9 @@ Task<Result<Attributes>> MemoryFilesystem::set_attributes(InodeId id, AttributeC
   co_await begin_call("set_attributes");
   File& file = get_referenced_file(id);
   Attributes& attributes = file.attributes;
+  if (changes.check_access) {
+    CO_TRY(changes.check_access({{attributes.mode, attributes.user_id, attributes.group_id}}));
+  }
   CO_TRY(run_owner_check(changes.check_owner, attributes));
   attributes.mode &= changes.clears_privileges ? ~S_ISUID : ~0U;
   attributes.mode = (attributes.mode & S_IFMT) | changes.permissions.value_or(attributes.mode);

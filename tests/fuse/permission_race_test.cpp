@@ -120,6 +120,74 @@ TEST_F(PermissionRaceTest, PreviousOwnerCannotTouchOrLinkTheFile) {
   EXPECT_EQ(link_error, std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '1' ? EPERM : 0);
 }
 
+TEST_F(PermissionRaceTest, NewStickyBitProtectsTheAttributesOfADirectory) {
+  const InodeId id = create_remotely("directory", "", S_IFDIR | 0777, kOtherUser);
+  const FileDescriptor directory = open_file("directory", O_RDONLY);
+  call_on_loop([&] {
+    session_->invalidate_attributes(id);
+    filesystem_.get_file("directory").attributes.mode |= S_ISVTX;
+  });
+  EXPECT_EQ(call_as_user([&] {
+              return get_errno(::fsetxattr(directory.get(), "user.name", "value", 5, 0));
+            }),
+            EPERM);
+}
+
+TEST_F(PermissionRaceTest, TouchObeysAModeThatChangesWhileItWaitsForTheLock) {
+  create_remotely("file");
+  const FileDescriptor file = open_file("file");
+  auto error = start_blocked_call("set_attributes", [&] {
+    return call_as_user([&] { return get_errno(::futimens(file.get(), nullptr)); });
+  });
+  change_remotely(0644, 0, 0);
+  unblock_calls();
+  EXPECT_EQ(error.get(), EACCES);
+}
+
+TEST_F(PermissionRaceTest, PushedOwnerNeedsNoLockAndIgnoresARepeatedVersion) {
+  create_remotely("file", "data");
+  const FileDescriptor file = open_file("file");
+  const auto push_owner = [&](uid_t user_id, uint64_t version) {
+    await_on_loop([&] {
+      Attributes attributes = filesystem_.get_file("file").attributes;
+      attributes.size = 4;
+      attributes.user_id = user_id;
+      return session_->update_permissions(attributes, version);
+    });
+    struct statx status{};
+    ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID, &status);
+    return status.stx_uid;
+  };
+  call_on_loop([&] { filesystem_.block_calls("get_attributes"); });
+  EXPECT_EQ(push_owner(kUser, 1), kUser);
+  EXPECT_EQ(push_owner(kOtherUser, 2), kOtherUser);
+  EXPECT_EQ(push_owner(kUser, 1), kOtherUser);
+  unblock_calls();
+}
+
+// Both calls can be waiting for the lock that the sender of the update keeps.
+TEST_F(PermissionRaceTest, PushedOwnerDoesNotWaitForATruncateOrFallocateButFollowsIt) {
+  create_remotely("file", "data");
+  const FileDescriptor file = open_file("file");
+  const std::map<std::string, std::function<int()>> calls = {
+      {"change_range", [&] { return ::fallocate(file.get(), 0, 0, 9); }},
+      {"set_attributes", [&] { return ::ftruncate(file.get(), 9); }}};
+  uint64_t version = 0;
+  for (const auto& [operation, call] : calls) {
+    SCOPED_TRACE(operation);
+    ASSERT_EQ(::fchown(file.get(), 0, 0), 0);
+    auto result = start_blocked_call(operation, call);
+    await_on_loop([&] {
+      change_file(0666, kUser, 0);
+      return session_->update_permissions(filesystem_.get_file("file").attributes, ++version);
+    });
+    unblock_calls();
+    result.wait();
+    EXPECT_TRUE(
+        wait_until([&] { return call_as_user([&] { return ::fchmod(file.get(), 0666); }) == 0; }));
+  }
+}
+
 TEST_F(PermissionRaceTest, PreviousOwnerCannotSetAnAttributeOfAStickyDirectory) {
   const InodeId id = create_remotely("directory", "", S_IFDIR | S_ISVTX | 0777, kUser);
   const FileDescriptor directory = open_file("directory", O_RDONLY);

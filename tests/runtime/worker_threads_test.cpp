@@ -15,6 +15,15 @@ class WorkerThreadsTest : public testing::Test {
  protected:
   void join_workers() { ASSERT_OK(reactor_->run_for_result(wait_for_jobs())); }
 
+  // Also leaves the pool time to exceed `count`.
+  Task<Result<>> wait_for_threads(size_t count) {
+    for (bool is_reached = false; !is_reached;) {
+      is_reached = workers_.get_thread_count() >= count;
+      co_await sleep_for(reactor_->get_environment().loop, 10 * WorkerThreads::kStallTimeout);
+    }
+    co_return {};
+  }
+
   std::unique_ptr<Reactor> reactor_ = Reactor::create().value();
   WorkerThreads workers_{*reactor_};
 
@@ -44,6 +53,19 @@ TEST_F(WorkerThreadsTest, GrowsOnlyWhileItsJobsWaitForALaterOne) {
   join_workers();
   EXPECT_TRUE(all_started.try_wait());
   EXPECT_EQ(workers_.get_thread_count(), WorkerThreads::kBaseThreadCount);
+}
+
+TEST_F(WorkerThreadsTest, OnlyAnUnblockingJobGetsAReservedThread) {
+  constexpr size_t kOrdinaryCount =
+      WorkerThreads::kMaxThreadCount - WorkerThreads::kReservedThreadCount;
+  std::latch unblocked(1);
+  for (size_t index = 0; index < WorkerThreads::kMaxThreadCount; ++index) {
+    workers_.start_job([&] { unblocked.wait(); });
+  }
+  ASSERT_OK(reactor_->run_for_result(wait_for_threads(kOrdinaryCount)));
+  EXPECT_EQ(workers_.get_thread_count(), kOrdinaryCount);
+  workers_.start_unblocking_job([&] { unblocked.count_down(); });
+  join_workers();
 }
 
 }  // namespace

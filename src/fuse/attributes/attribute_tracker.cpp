@@ -30,25 +30,28 @@ AttributeTracker::AttributeTracker(const fuse_attr& attributes)
 
 void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply,
                                     bool is_forced) {
-  const bool keeps_ownership = permissions_.has_same_ownership(extract_permissions(attributes));
-  has_known_ownership_ &= is_forced || keeps_ownership;
-  has_locked_ownership_ = is_forced || (has_locked_ownership_ && keeps_ownership);
-  directory_rules_.record_permissions(extract_permissions(attributes), is_forced);
   const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
   const size_t hash = hash_attributes(attributes);
   if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {
     attribute_change_ = reply;
   }
-  if (has_new_permissions(attributes)) {
-    changes_ownership_ = !has_stored_ownership() ||
-                         (permissions_.mode != 0 &&
-                          !permissions_.has_same_ownership(extract_permissions(attributes)));
+  expect_permissions(extract_permissions(attributes), reply, is_forced);
+}
+
+void AttributeTracker::expect_permissions(const Permissions& permissions, EventNumber reply,
+                                          bool is_forced) {
+  const bool keeps_ownership = permissions_.has_same_ownership(permissions);
+  has_known_ownership_ &= is_forced || keeps_ownership;
+  has_locked_ownership_ = is_forced || (has_locked_ownership_ && keeps_ownership);
+  directory_rules_.record_permissions(permissions, is_forced);
+  if (permissions_ != permissions) {
+    changes_ownership_ = !has_stored_ownership() || (permissions_.mode != 0 && !keeps_ownership);
     permission_change_ = reply;
     has_original_permissions_ = false;
     ++permission_change_count_;
-    changed_mode_bits_ |= permissions_.mode ^ attributes.mode;
+    changed_mode_bits_ |= permissions_.mode ^ permissions.mode;
   }
-  permissions_ = extract_permissions(attributes);
+  permissions_ = permissions;
 }
 
 void AttributeTracker::record_processed_reply(EventNumber event) {

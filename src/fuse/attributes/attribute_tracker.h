@@ -28,6 +28,9 @@ class AttributeTracker {
 
   // Call for each later reply with attributes. `is_forced` marks that to a SETATTR.
   void record_reply(const fuse_attr& attributes, EventNumber reply, bool is_forced = false);
+  // Call when the replies from `reply` on will have `permissions`.
+  void expect_permissions(const Permissions& permissions, EventNumber reply,
+                          bool is_forced = false);
   // Call when the kernel has processed such a reply, whose request it created after `event`. It
   // discards the reply to a request that is older than the invalidation before a change.
   void record_processed_reply(EventNumber event);
@@ -43,6 +46,10 @@ class AttributeTracker {
   DirectoryRuleTracker& get_directory_rules() { return directory_rules_; }
   // Returns those of the last recorded reply.
   [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
+  // True if this daemon has neither sent nor read the owner that the kernel has.
+  [[nodiscard]] bool is_inherited() const {
+    return permissions_.mode == 0 && !has_locked_ownership_;
+  }
   // True if the kernel has never been given other permissions than get_permissions().
   [[nodiscard]] bool has_original_permissions() const { return has_original_permissions_; }
   // True if only SETATTR replies have changed the owner or the group. The kernel stores those under

@@ -21,7 +21,9 @@ bool may_restrict_changes(const Permissions& before, const Permissions& after) {
 }  // namespace
 
 void DirectoryRuleTracker::record_permissions(const Permissions& permissions, bool is_forced) {
-  if (!is_forced && permissions_.mode != 0) {
+  if (is_forced) {
+    state_ = KernelCheck::kValid;
+  } else if (permissions_.mode != 0) {
     if (may_restrict_changes(permissions_, permissions)) {
       state_ = KernelCheck::kOutdated;
     } else if ((~permissions_.mode & permissions.mode & (S_ISVTX | S_ISGID)) != 0) {

@@ -25,6 +25,7 @@ class DirectoryRuleTracker {
   void record_acl(const std::optional<Acl>& acl);
   // Call with the current `rules` during each change of a name. Returns the state of its check.
   KernelCheck record_name_change(const AccessRules& rules);
+  [[nodiscard]] bool is_check_valid() const { return state_ == KernelCheck::kValid; }
 
  private:
   Permissions permissions_;

@@ -25,7 +25,6 @@ class PageSplicer {
   Task<> close_all_files();
   // True until the session has read the RELEASE of each descriptor.
   [[nodiscard]] bool has_descriptors() const { return worker_.has_open_files(); }
-  bool try_answer_request(const Request& request) { return worker_.try_answer_request(request); }
 
  private:
   Task<> close_after_job(KernelInodeId inode, std::shared_ptr<WorkerJob> job);

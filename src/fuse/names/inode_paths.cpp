@@ -18,11 +18,6 @@ std::string build_inode_path(InodeTable& table, KernelInodeId inode) {
   return path.empty() ? "/" : path;
 }
 
-MountedFile describe_mounted_file(InodeTable& table, dev_t device_number, KernelInodeId inode) {
-  return {device_number, table.get_node_id(inode), table.get_inode(inode).id,
-          build_inode_path(table, inode)};
-}
-
 std::map<RecordNumber, std::string> find_inode_paths(InodeTable& table,
                                                      const std::set<RecordNumber>& numbers) {
   std::map<RecordNumber, std::string> paths;

@@ -5,14 +5,12 @@
 #include <set>
 
 #include "fuse/names/inode_table.h"
-#include "fuse/worker/attribute_refetch.h"
 
 namespace rollfs {
 
 // Returns a path from the root of the volume. It starts with "..." if `inode` or an ancestor has no
 // name in `table`, and is outdated if another node has renamed the file.
 std::string build_inode_path(InodeTable& table, KernelInodeId inode);
-MountedFile describe_mounted_file(InodeTable& table, dev_t device_number, KernelInodeId inode);
 // Returns that path for each of `numbers` that has a name in `table`.
 std::map<RecordNumber, std::string> find_inode_paths(InodeTable& table,
                                                      const std::set<RecordNumber>& numbers);

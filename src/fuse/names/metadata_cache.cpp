@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
+#include "format/xattrs.h"
 #include "fuse/protocol/reply_body.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -20,6 +22,12 @@ std::string_view get_entry_name(const Request& request) {
     arguments.read<fuse_create_in>();
   }
   return arguments.read_string();
+}
+
+bool reads_access_acl(const Request& request) {
+  return request.header.opcode == FUSE_GETXATTR &&
+         ArgumentReader(request.arguments.subspan(sizeof(fuse_getxattr_in))).read_string() ==
+             kAccessAclXattr;
 }
 
 bool has_timeout(const TrackedReply& reply) {
@@ -105,7 +113,8 @@ void KernelMetadataCache::send_reply(const Request& request, Reply& reply, Kerne
 
   const AttributeTracker& attributes = get_state(inode).attributes;
   if (tracked.thread_id != 0 &&
-      (has_timeout(tracked) || (tracked.has_attributes && !attributes.has_stored_attributes()))) {
+      (has_timeout(tracked) || tracked.opcode == FUSE_SETATTR || reads_access_acl(request) ||
+       (tracked.has_attributes && !attributes.has_stored_attributes()))) {
     replies_.add_reply(std::move(tracked));
   }
 }
@@ -282,9 +291,21 @@ std::vector<TrackedReply> KernelMetadataCache::list_entry_replies(KernelInodeId 
   return replies;
 }
 
+Task<> KernelMetadataCache::wait_for_replies(KernelInodeId inode, uint32_t opcode) {
+  std::vector<TrackedReply> replies = replies_.list_replies(inode);
+  std::erase_if(replies, [&](const TrackedReply& reply) { return reply.opcode != opcode; });
+  if (replies.empty()) {
+    return {};
+  }
+  return then(replies_.wait_until_processed(std::move(replies)),
+              [](bool /*is_processed*/) { return Task<>(); });
+}
+
 // An invalidation cannot reach an inode whose LOOKUP reply the kernel has yet to process, and the
 // kernel applies the attributes of a CREATE reply even after one.
 Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
+  // The caller applies the ACL to the group that is stored when it runs.
+  co_await wait_for_replies(table_.find_inode(id), FUSE_GETXATTR);
   while (true) {
     const KernelInodeId inode = table_.find_inode(id);
     std::vector<TrackedReply> replies = list_entry_replies(inode);

@@ -35,6 +35,13 @@ class KernelMetadataCache {
     return request.header.opcode == FUSE_GETATTR && is_blocked(request.header.nodeid);
   }
   Task<> wait_until_unblocked(const Request& request);
+  // Call before the worker makes the kernel store the current `permissions`.
+  void expect_permissions(KernelInodeId inode, const Permissions& permissions) {
+    get_state(inode).attributes.expect_permissions(permissions, replies_.get_next_event());
+  }
+  // Returns when the inspectable callers have processed the earlier replies about `inode` to
+  // `opcode`: FUSE_SETATTR, or FUSE_GETXATTR for the access ACL.
+  Task<> wait_for_replies(KernelInodeId inode, uint32_t opcode);
   // Call before the reply to `request` is sent, whatever its result.
   void invalidate_changed_attributes(const Request& request);
   // Sends the successful `reply`, which describes `inode`, with timeouts that end before

@@ -1,8 +1,6 @@
 #include "fuse/names/name_invalidator.h"
 
-#include "fuse/names/inode_paths.h"
 #include "fuse/names/inode_pruning.h"
-#include "fuse/worker/attribute_refetch.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "format/xattrs.h"
 #include "fuse/caller/request_caller.h"
 #include "fuse/caller/system_call_matching.h"
 #include "fuse/operations/operations.h"
@@ -68,10 +69,12 @@ Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t
 
 Task<Result<Reply>> Operations::get_attributes(Request& request) {
   const InodeId id = TRY(resolve_inode(request.header.nodeid));
-  return and_then(filesystem_.get_attributes(id), [](const Attributes& attributes) {
-    return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
-                 .max_attribute_duration = get_attribute_duration(attributes)};
-  });
+  const Attributes* pushed = permissions_.find_pushed_attributes(request);
+  return and_then(pushed != nullptr ? Result<Attributes>(*pushed) : filesystem_.get_attributes(id),
+                  [](const Attributes& attributes) {
+                    return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
+                                 .max_attribute_duration = get_attribute_duration(attributes)};
+                  });
 }
 
 // Also serves O_TRUNC, which the kernel sends after the OPEN and all of its own checks.
@@ -81,20 +84,21 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
     reply.max_attribute_duration = 0s;
     co_return reply;
   }
-  if (needs_permission_check(request)) {
-    CO_TRY(co_await check_permissions(request));
-  }
   auto input = request.get_argument<fuse_setattr_in>();
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY((input.valid & FATTR_FH) != 0 ? resolve_open_file(inode, input.fh)
                                                           : resolve_inode(inode));
   if (input.valid == 0 && !table_.get_inode(inode).is_directory &&
-      co_await is_in_chown(workers_, request.header.pid) == true) {
+      CO_TRY(co_await is_from_chown(request, id))) {
     input.valid = FATTR_KILL_SUIDGID;
   }
   AttributeChanges changes = decode_attribute_changes(input);
   changes.check_owner = std::bind_front(&OwnerChecker::check_attribute_change,
                                         OwnerChecker(request.header, get_tracker(inode)), input);
+  if (needs_permission_check(request)) {
+    changes.check_access = std::bind_front(&Operations::check_access, this, std::cref(request),
+                                           get_tracker(inode).has_stored_permissions());
+  }
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
   changes.requires_same_size = request.end_check != EndCheck::kNone;
@@ -106,6 +110,18 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)}};
 }
 
+// A write sends it only to remove capabilities, or before it clears the set-ID bits itself.
+Task<Result<bool>> Operations::is_from_chown(const Request& request, InodeId id) {
+  const fuse_in_header& header = request.header;
+  if (const std::optional<bool> is_chown = co_await is_in_chown(workers_, header.pid)) {
+    co_return *is_chown;
+  }
+  const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
+  const std::optional<Permissions> ownership = get_tracker(header.nodeid).get_locked_ownership();
+  co_return !xattrs.contains(kCapabilitiesXattr) && ownership &&
+      (header.uid == 0 || header.uid == ownership->user_id);
+}
+
 Task<Result<Reply>> Operations::read_symlink(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   BufferList target = CO_TRY(co_await filesystem_.read(id, 0, kMaxSymlinkLength));
@@ -115,7 +131,7 @@ Task<Result<Reply>> Operations::read_symlink(Request& request) {
 Task<Result<Reply>> Operations::open(Request& request) {
   end_lookups(request);
   const auto check_caller = [this, &request]() -> Task<Result<>> {
-    return needs_permission_check(request) ? check_permissions(request) : Result<>();
+    return needs_permission_check(request) ? check_open(request) : Result<>();
   };
   return and_then(and_then(table_.is_exported() ? check_handle(request) : Result<>(), check_caller),
                   [this, inode = request.header.nodeid]() -> Result<Reply> {

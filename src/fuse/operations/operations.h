@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/filesystem.h"
+#include "fuse/attributes/permission_synchronizer.h"
 #include "fuse/caller/lookup_caller.h"
 #include "fuse/mapping/page_invalidator.h"
 #include "fuse/names/directory_mover.h"
@@ -27,8 +28,9 @@ class Operations {
 
   Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
-             PageInvalidator& pages, KernelMetadataCache& metadata_cache, bool has_acls,
-             std::function<bool()> is_frozen, uint64_t mount_flags)
+             PageInvalidator& pages, KernelMetadataCache& metadata_cache,
+             PermissionSynchronizer& permissions, bool has_acls, std::function<bool()> is_frozen,
+             uint64_t mount_flags)
       : loop_(loop),
         workers_(workers),
         worker_(worker),
@@ -38,6 +40,7 @@ class Operations {
         directory_mover_(directory_mover),
         pages_(pages),
         metadata_cache_(metadata_cache),
+        permissions_(permissions),
         access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
         has_acls_(has_acls) {}
@@ -138,6 +141,8 @@ class Operations {
   // inode_operations.cpp
   Task<Result<Reply>> get_attributes(Request& request);
   Task<Result<Reply>> set_attributes(Request& request);
+  // For a SETATTR without flags.
+  Task<Result<bool>> is_from_chown(const Request& request, InodeId id);
   Task<Result<Reply>> read_symlink(Request& request);
   Task<Result<Reply>> open(Request& request);
   Task<Result<Reply>> read(Request& request);
@@ -147,9 +152,12 @@ class Operations {
   Task<Result<Reply>> get_space_usage(Request& request);
 
   // permission_checks.cpp
-  // True if check_permissions() must precede `request`, an OPEN, OPENDIR or SETATTR.
+  // True if check_access() must precede `request`, an OPEN, OPENDIR or SETATTR.
   [[nodiscard]] bool needs_permission_check(const Request& request) const;
-  Task<Result<>> check_permissions(const Request& request);
+  Task<Result<>> check_open(const Request& request);
+  // `had_stored_permissions` is the state of the AttributeTracker when `request` started.
+  [[nodiscard]] Result<> check_access(const Request& request, bool had_stored_permissions,
+                                      const AccessRules& rules) const;
   Task<Result<>> check_link_source(const Request& request, KernelInodeId inode);
   // For a CREATE that has found `file`.
   Task<Result<>> check_existing_file(const Request& request, const Attributes& file);
@@ -164,6 +172,8 @@ class Operations {
   // xattr_operations.cpp
   Task<Result<Reply>> get_xattr(Request& request);
   Task<Result<std::string>> read_access_acl(const Request& request);
+  // Returns the current rules once the kernel has their owner and group.
+  Task<Result<AccessRules>> read_stored_rules(const Request& request);
   Task<Result<Reply>> list_xattrs(Request& request);
   Task<Result<Reply>> set_xattr(Request& request);
   Task<Result<Reply>> remove_xattr(Request& request);
@@ -193,6 +203,7 @@ class Operations {
   DirectoryMover& directory_mover_;
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
+  PermissionSynchronizer& permissions_;
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};

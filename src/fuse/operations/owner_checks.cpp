@@ -32,6 +32,7 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
   // With unknown credentials, the kernel's check of a new owner or group counts for that too.
   const bool clears_set_id_bits = changes_mode && input.valid == FATTR_KILL_SUIDGID;
   has_known_ownership_ &= !clears_set_id_bits;
+  is_checked_under_lock_ &= !clears_set_id_bits;
   if (((clears_set_id_bits || needs_owner(input)) && !may_act_as_owner(file)) ||
       ((input.valid & (FATTR_UID | FATTR_GID)) != 0 && !may_change_ownership(input, file))) {
     return make_error(get_refusal_code(EPERM));
@@ -42,6 +43,9 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
 
 Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const Permissions& file) {
   const bool is_sticky_directory = S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0;
+  if (!is_acl_name(name) && may_miss_sticky_bit_) {
+    has_known_ownership_ = is_checked_under_lock_ = false;
+  }
   if ((is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
       !may_act_as_owner(file)) {
     return make_error(get_refusal_code(EPERM));
@@ -49,10 +53,14 @@ Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const P
   return name == kAccessAclXattr && (file.mode & S_ISGID) != 0 ? get_forbidden_bits(file) : 0;
 }
 
-// With unknown credentials, only user ID 0 is privileged, and only if the kernel has checked its
-// capabilities against the owner of `file`.
+// A caller with unknown credentials is privileged if the kernel has checked its capabilities
+// against the owner of `file`. Without such a check under the lock of the inode, only user ID 0 can
+// be.
 bool OwnerChecker::resolve_privilege(std::optional<bool> is_privileged, const Permissions& file) {
-  if (is_privileged || user_id_ != 0) {
+  const bool may_have_checked_owner =
+      is_checked_under_lock_ &&
+      (reported_permissions_.mode == 0 || reported_permissions_.has_same_ownership(file));
+  if (is_privileged || (user_id_ != 0 && !may_have_checked_owner)) {
     return is_privileged == true;
   }
   needs_kernel_check_ = !locked_ownership_ || !locked_ownership_->has_same_ownership(file);

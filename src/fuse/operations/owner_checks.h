@@ -2,6 +2,8 @@
 // owner and the group that it has stored, without a GETATTR, so the filesystem repeats them.
 #pragma once
 
+#include <sys/stat.h>
+
 #include "fuse/attributes/attribute_tracker.h"
 #include "fuse/caller/caller_permissions.h"
 
@@ -15,13 +17,19 @@ class OwnerChecker {
         caller_(header),
         reported_permissions_(tracker.get_permissions()),
         locked_ownership_(tracker.get_locked_ownership()),
-        has_known_ownership_(tracker.has_known_ownership()) {}
+        has_known_ownership_(tracker.has_known_ownership()),
+        is_checked_under_lock_(header.opcode != FUSE_LINK),
+        may_miss_sticky_bit_(
+            ((~reported_permissions_.mode | tracker.get_changed_mode_bits()) & S_ISVTX) != 0) {}
 
   // As setattr_prepare() in the kernel.
   Result<uint32_t> check_attribute_change(const fuse_setattr_in& input, const Permissions& file);
-  // As set_posix_acl() and xattr_permission(), which refreshes the mode itself.
+  // As set_posix_acl() and xattr_permission(), which reads the sticky bit before it refreshes the
+  // mode.
   Result<uint32_t> check_xattr_change(std::string_view name, const Permissions& file);
   bool may_act_as_owner(const Permissions& file);
+  // For a call that the kernel permits without a privilege.
+  void distrust_kernel_check() { has_known_ownership_ = is_checked_under_lock_ = false; }
   // Returns `error_code`, or ESTALE if only a new check by the kernel can show that it applies.
   [[nodiscard]] int get_refusal_code(int error_code) const {
     return needs_kernel_check_ ? ESTALE : error_code;
@@ -41,6 +49,8 @@ class OwnerChecker {
   Permissions reported_permissions_;  // Of the last reply.
   std::optional<Permissions> locked_ownership_;
   bool has_known_ownership_;
+  bool is_checked_under_lock_;
+  bool may_miss_sticky_bit_;
   bool needs_kernel_check_ = false;
 };
 

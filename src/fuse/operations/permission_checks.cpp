@@ -32,17 +32,24 @@ bool Operations::needs_permission_check(const Request& request) const {
   return is_touch(input) || (has_changed && (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE);
 }
 
-Task<Result<>> Operations::check_permissions(const Request& request) {
+Task<Result<>> Operations::check_open(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_inode(inode));
-  const bool has_stored_permissions = get_tracker(inode).has_stored_permissions();
+  const bool had_stored_permissions = get_tracker(inode).has_stored_permissions();
   // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+  co_return check_access(request, had_stored_permissions, rules);
+}
+
+Result<> Operations::check_access(const Request& request, bool had_stored_permissions,
+                                  const AccessRules& rules) const {
+  const KernelInodeId inode = request.header.nodeid;
   const bool is_open = request.header.opcode != FUSE_SETATTR;
   const bool admits_owner = !is_open && is_touch(request.get_argument<fuse_setattr_in>());
   OwnerChecker owner(request.header, get_tracker(inode));
+  owner.distrust_kernel_check();  // Write access also passes that.
   if (admits_owner && owner.may_act_as_owner(rules.permissions)) {
-    co_return {};
+    return {};
   }
   const uint32_t access_mask =
       is_open ? get_open_access_mask(request.get_argument<fuse_open_in>().flags) : W_OK;
@@ -55,13 +62,13 @@ Task<Result<>> Operations::check_permissions(const Request& request) {
       tracker.has_known_ownership() &&
       (tracker.get_changed_mode_bits() & (access_mask * (S_IXUSR | S_IXGRP | S_IXOTH))) == 0;
   const bool is_kernel_check_valid = admits_owner ? tracker.get_permissions() == rules.permissions
-                                                  : has_stored_permissions || is_change_irrelevant;
+                                                  : had_stored_permissions || is_change_irrelevant;
   if (is_permitted.value_or(is_kernel_check_valid || (request.header.uid == 0 && !admits_owner))) {
-    co_return {};
+    return {};
   }
   count_probe("fuse.outdated_permission_refused");
-  co_return make_error(is_permitted.has_value() || admits_owner ? owner.get_refusal_code(EACCES)
-                                                                : ESTALE);
+  return make_error(is_permitted.has_value() || admits_owner ? owner.get_refusal_code(EACCES)
+                                                             : ESTALE);
 }
 
 // As may_linkat() in the kernel.

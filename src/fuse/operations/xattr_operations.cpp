@@ -4,10 +4,8 @@
 
 #include "format/acl.h"
 #include "format/xattrs.h"
-#include "fuse/names/inode_paths.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
-#include "fuse/worker/attribute_refetch.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -32,21 +30,13 @@ std::optional<bool> is_querying_acl(uint32_t thread_id) {
       std::bit_cast<void*>(call->arguments[call->number == kGetxattratNumber ? 3 : 1]),
       name.size()};
   ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
-  return name == kAccessAclXattr && read_call_phase(thread_id) != CallPhase::kPathWalk;
-}
-
-// Returns an ACL that gives the caller its access under `rules`, whatever the owner and the group.
-// After ESTALE, the kernel repeats the path walk.
-Result<Acl> make_caller_acl(const Request& request, const AccessRules& rules) {
-  CallerPermissions caller(request.header);
-  uint32_t access_mask = 0;
-  for (const uint32_t bit : {R_OK, W_OK, X_OK}) {
-    access_mask |= caller.may_access(rules, bit) != false ? bit : 0;
+  if (name != kAccessAclXattr || call->number == SYS_fgetxattr) {
+    return name == kAccessAclXattr;
   }
-  if (caller.may_access(rules, access_mask) != true) {
-    return make_error(ESTALE);
+  if (read_thread_file(thread_id, "stack").empty()) {
+    return std::nullopt;
   }
-  return Acl::make_minimal(access_mask * (S_IXUSR | S_IXGRP | S_IXOTH));
+  return read_call_phase(thread_id) != CallPhase::kPathWalk;
 }
 
 // A `capacity` of 0 asks for the size of `text`.
@@ -85,44 +75,18 @@ Task<Result<Reply>> Operations::get_xattr(Request& request) {
   co_return make_xattr_reply(found->second, input.size);
 }
 
-// acl_permission_check() reads the mode and the owner before it asks for the ACL. After ENODATA it
-// applies that mode, whose group bits can be the mask of an ACL that has since been removed.
+// acl_permission_check() reads the mode before it asks for the ACL. After ENODATA it applies that
+// mode, whose group bits can be the mask of an ACL that has since been removed.
 Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
-  const InodeId id = CO_TRY(resolve_inode(inode));
   const AttributeTracker tracker = get_tracker(inode);
-  const Permissions& reported = tracker.get_permissions();
-  AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
-  table_.get_inode(inode).has_cached_attributes = true;  // See get_xattr().
-  table_.get_inode(inode).metadata.attributes.get_directory_rules().record_acl(rules.acl);
-  if (!tracker.has_stored_permissions() || reported != rules.permissions) {
+  AccessRules rules = CO_TRY(co_await read_stored_rules(request));
+  if (!rules.acl &&
+      (!tracker.has_stored_permissions() || tracker.get_permissions() != rules.permissions)) {
     const std::optional<bool> is_query = co_await call_on_worker(
         workers_, [thread_id = request.header.pid] { return is_querying_acl(thread_id); });
-    metadata_cache_.invalidate_attributes(inode);
-    const bool has_new_ownership =
-        reported.mode != 0 && !reported.has_same_ownership(rules.permissions);
-    // The kernel would apply the entries of the owner and the group to their predecessors.
-    bool has_old_ownership = (has_new_ownership || !tracker.has_stored_ownership()) &&
-                             (rules.acl || reported.mode != rules.permissions.mode);
-    // A query fetches no attributes, so its repetition after ESTALE would fail too.
-    if (has_old_ownership && !is_query) {
-      const WorkerResult refresh =
-          co_await worker_.run_job(WorkerJobKind::kRefreshAttributes, inode);
-      const Permissions previous =
-          std::exchange(rules, CO_TRY(co_await filesystem_.read_access_rules(id))).permissions;
-      has_old_ownership = refresh.error_code != 0 ||
-                          refresh.cached.permissions != refresh.fetched.permissions ||
-                          !previous.has_same_ownership(rules.permissions);
-    }
-    if (has_old_ownership && is_query != true) {
-      // A call of a filesystem above this one, or of a 32-bit program, can return the ACL.
-      const bool is_check = co_await call_on_worker(workers_, [thread_id = request.header.pid] {
-        const std::string stack = read_thread_file(thread_id, "stack");
-        return stack.find(" fuse_permission") != std::string::npos ||
-               stack.find(" generic_permission") != std::string::npos;
-      });
-      rules.acl = CO_TRY(is_check ? make_caller_acl(request, rules) : make_error(ESTALE));
-    }
+    rules = CO_TRY(co_await read_stored_rules(request));
+    metadata_cache_.invalidate_attributes(inode);  // Keeps the kernel from caching the result.
     if (is_query != true && !rules.acl) {
       rules.acl = Acl::make_minimal(rules.permissions.mode);
     }
@@ -131,6 +95,34 @@ Task<Result<std::string>> Operations::read_access_acl(const Request& request) {
     co_return make_error(ENODATA);
   }
   co_return rules.acl->encode();
+}
+
+// The kernel applies the entries of the owner and the group to those that it has stored.
+Task<Result<AccessRules>> Operations::read_stored_rules(const Request& request) {
+  constexpr int kMaxAttemptCount = 100;
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = CO_TRY(resolve_inode(inode));
+  AttributeTracker& tracker = table_.get_inode(inode).metadata.attributes;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+    table_.get_inode(inode).has_cached_attributes = true;  // See get_xattr().
+    if (request.worker_job) {                              // A job must not wait for another.
+      metadata_cache_.invalidate_attributes(inode);
+      co_return rules;
+    }
+    tracker.get_directory_rules().record_acl(rules.acl);
+    if (tracker.get_permissions().mode != 0) {
+      metadata_cache_.expect_permissions(inode, rules.permissions);
+    }
+    if (count == 0 && permissions_.needs_lock_pass(inode)) {
+      co_await permissions_.try_pass_lock(inode);
+    } else if (tracker.has_stored_ownership()) {
+      co_return rules;
+    } else if (co_await permissions_.store_permissions(inode) != StoreOutcome::kStored) {
+      break;
+    }
+  }
+  co_return make_error(ESTALE);  // The kernel repeats a call with a path.
 }
 
 Task<Result<Reply>> Operations::list_xattrs(Request& request) {

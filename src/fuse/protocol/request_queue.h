@@ -13,7 +13,7 @@ namespace rollfs {
 
 struct PendingRequest : Request, ScheduledRequest {
   bool is_interrupted = false;             // Its thread has received a signal.
-  bool has_refreshed_permissions = false;  // See PermissionRefresher.
+  bool has_refreshed_permissions = false;  // See PermissionSynchronizer.
   size_t memory_size = 0;  // Of `large_storage`, and of the data that the request will read.
   std::list<PendingRequest>::iterator position;
   std::array<std::byte, 576> inline_storage;  // Holds the arguments unless `large_storage` does.

@@ -1,7 +1,6 @@
 // Reads requests, and handles those that need no filesystem.
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
-#include "fuse/worker/mount_root.h"
 
 namespace rollfs {
 namespace {
@@ -49,8 +48,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     return {};
   }
   mount_worker_.identify_request(*request);
-  if (page_splicer_.try_answer_request(*request) ||
-      try_answer_root_request(*request, channel_, table_)) {
+  if (mount_worker_.try_answer_request(*request)) {
     requests_.erase(request);
     return {};
   }
@@ -159,6 +157,7 @@ void KernelSession::release_descriptor(const Request& request) {
     open_files_.record_release(inode, input.flags);
     writable_pages_.remove_descriptor(inode, input.flags);
     mapped_reads_.record_release(inode);
+    futexes_.record_release(inode);
   }
 }
 

@@ -29,8 +29,7 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
     return make_error(EROFS);
   }
   const auto inspect_kernel_cache = [this, &request]() -> Task<Result<>> {
-    return and_then(page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>(),
-                    [this, &request] { return ownership_.prepare_request(request); });
+    return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();
   };
   return and_then(
       and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
@@ -85,9 +84,9 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
          open_files_.get_size_guard().needs_preparation(request, reply) ||
-         has_failed_end_check(request, reply) || ownership_.needs_verification(request, reply) ||
+         has_failed_end_check(request, reply) || permissions_.needs_preparation(request, reply) ||
          (reply &&
-          (permissions_.needs_refresh(request, *reply) ||
+          (link_counts_.find_link_removal(request, *reply) != 0 ||
            writable_pages_.must_delay_open(request) || mapped_reads_.may_lose_data(request))) ||
          !has_lease();
 }
@@ -119,15 +118,16 @@ Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& 
     }
     reply = Failure(resolution.error());
   }
-  if (ownership_.needs_verification(request, reply) &&
-      co_await ownership_.verify_ownership(request)) {
+  if (permissions_.needs_preparation(request, reply) &&
+      !co_await permissions_.prepare_reply(request, reply)) {
+    undo_lookup(request);
     co_return false;
   }
   if (needs_completion) {
     co_await open_files_.complete_request(request, *reply);
   }
-  if (reply && permissions_.needs_refresh(request, *reply)) {
-    co_await permissions_.refresh_permissions(request, *reply);
+  if (const KernelInodeId inode = reply ? link_counts_.find_link_removal(request, *reply) : 0) {
+    co_await link_counts_.refresh_link_count(request, inode);
     undo_lookup(request);
     co_return false;
   }
@@ -235,6 +235,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
                                    request.header.pid);
   } else if (request.is_page_read()) {
     shared_state_.inodes_with_pages.insert(inode);
+    futexes_.record_page_read(inode);
     writable_pages_.record_page_read(request, get_total_size(result->data));
   }
   // A store changes the times and the block count without a request.

@@ -41,6 +41,7 @@ Task<Result<>> KernelSession::suspend() {
     mode_ = Mode::kDraining;
     retry_deadline_ = loop_.get_time() + kRetryDrainTimeout;
     scheduler_.set_paused(true);
+    co_await permissions_.wait_for_read();
   }
   while (mode_ == Mode::kDraining &&
          (scheduler_.has_running_requests() || is_finishing_retries() ||

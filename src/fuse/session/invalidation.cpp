@@ -1,5 +1,4 @@
 // Forwards the KernelCache calls of the filesystem.
-#include "fuse/names/inode_paths.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -9,6 +8,7 @@ void KernelSession::invalidate_attributes(InodeId id) {
 }
 
 Task<> KernelSession::invalidate_pages(InodeId id) {
+  futexes_.record_invalidation(table_.find_inode(id));
   writable_pages_.record_sharing(table_.find_inode(id));
   return pages_.invalidate_pages(table_.find_inode(id));
 }
@@ -58,23 +58,17 @@ Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrun
   return open_files_.update_size(id, size, may_have_shrunk);
 }
 
-// The sender holds its kernel's lock on the inode, for which a local truncation can be waiting, and
-// the kernel stores no attributes during that. So the wait has a timeout.
 Task<> KernelSession::update_ownership(InodeId id) {
-  constexpr Duration kTimeout = 1s;
-  constexpr Duration kRetryDelay = 1ms;
-  const TimePoint deadline = loop_.get_time() + kTimeout;
-  while (open_files_.get_open_counts(id).total > 0 && !scheduler_.is_stopped() &&
-         loop_.get_time() < deadline) {
-    const KernelInodeId inode = table_.find_inode(id);
-    const MountedFile file{options_.device_number, table_.get_node_id(inode), id,
-                           build_inode_path(table_, inode)};
-    const auto outcome = std::make_shared<RefetchOutcome>();
-    const auto job = workers_.start_job([file, outcome] { *outcome = refetch_permissions(file); });
-    if (!co_await job->wait_until(deadline) || *outcome != RefetchOutcome::kDiscarded) {
-      break;
-    }
-    co_await sleep_for(loop_, kRetryDelay);
+  return operations_ && open_files_.get_open_counts(id).total > 0
+             ? permissions_.refresh_open_file(table_.find_inode(id))
+             : Task<>();
+}
+
+// A node that does not serve yet will refresh all its inodes.
+Task<> KernelSession::update_permissions(Attributes attributes, uint64_t version) {
+  co_await wait_until_resumed();
+  if (operations_) {
+    co_await permissions_.accept_update(attributes, version);
   }
 }
 

@@ -1,10 +1,11 @@
 // The implementation of FuseSession. Each file of this directory defines one job of the class.
 #pragma once
 
+#include "fuse/attributes/link_count_refresher.h"
 #include "fuse/attributes/open_file_tracker.h"
-#include "fuse/attributes/ownership_verifier.h"
-#include "fuse/attributes/permission_refresher.h"
+#include "fuse/attributes/permission_synchronizer.h"
 #include "fuse/locks/file_lock_handler.h"
+#include "fuse/mapping/futex_waker.h"
 #include "fuse/mapping/mapped_read_writer.h"
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/inode_references.h"
@@ -92,6 +93,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] std::vector<InodeId> list_open_files() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
   Task<> update_ownership(InodeId id) override;
+  Task<> update_permissions(Attributes attributes, uint64_t version) override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;
@@ -207,8 +209,9 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   SizeUpdater sizes_;
   OpenFileTracker open_files_;
   KernelMetadataCache metadata_cache_;
-  PermissionRefresher permissions_;
-  OwnershipVerifier ownership_{loop_, workers_, table_, options_.device_number};
+  PermissionSynchronizer permissions_;
+  LinkCountRefresher link_counts_{loop_, workers_, table_, requests_, permissions_};
+  FutexWaker futexes_{loop_, workers_, mount_worker_, table_, options_.device_number};
   DirectoryMover directory_mover_;
   InodeReferences references_;
   LostLockBarrier lost_locks_;

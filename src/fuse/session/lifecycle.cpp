@@ -6,6 +6,7 @@ namespace rollfs {
 
 Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
+  const bool is_rejoin = get_protocol().has_value();
   init_responder_.send_reply(filesystem.has_acls());
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
@@ -15,6 +16,10 @@ Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   if (filesystem_ != nullptr) {
     directory_mover_.watch_all_directories();
     create_operations();
+    if (is_rejoin) {
+      permissions_.refresh_all_inodes(filesystem);
+      futexes_.check_all_files();
+    }
   }
 }
 
@@ -23,6 +28,7 @@ void KernelSession::resume_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
   directory_mover_.watch_all_directories();
   create_operations();
+  futexes_.check_all_files();
 }
 
 void KernelSession::attach_file_locks(FileLockManager& file_locks) {
@@ -40,6 +46,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   file_lock_manager_ = nullptr;
   scheduler_.detach_filesystem();
   operations_.reset();
+  permissions_.detach_filesystem();
   filesystem_ = nullptr;
   open_files_.set_filesystem(nullptr);
   recorder_.set_filesystem(nullptr);
@@ -109,6 +116,7 @@ Task<> KernelSession::stop() {
   file_locks_.stop();
   scheduler_.stop();
   co_await scheduler_.join();
+  co_await permissions_.wait_for_read();
   co_await writable_pages_.flush_all();
   co_await page_watcher_.release_all_files();
   detach_filesystem({});
@@ -135,7 +143,7 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 void KernelSession::create_operations() {
   operations_.emplace(
       loop_, workers_, mount_worker_, *filesystem_, table_, names_, directory_mover_, pages_,
-      metadata_cache_, filesystem_->has_acls() && can_enforce_acls(),
+      metadata_cache_, permissions_, filesystem_->has_acls() && can_enforce_acls(),
       [this] {
         return scheduler_.get_change_policy() == ChangePolicy::kWait && change_drain_count_ == 0 &&
                mode_ == Mode::kServing && !scheduler_.is_stopped();

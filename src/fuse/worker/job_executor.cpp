@@ -124,11 +124,15 @@ Result<WorkerResult> JobExecutor::execute_job(const WorkerCall& call,
       break;
     case WorkerJobKind::kFetchAttributes:
     case WorkerJobKind::kRefreshAttributes:
+    case WorkerJobKind::kFetchPermissions:
+    case WorkerJobKind::kFetchPushedPermissions:
       TRY(open_target());
       result.fetched = TRY(read_attributes(target, AT_STATX_FORCE_SYNC));
       break;
     case WorkerJobKind::kForceAttributes:
     case WorkerJobKind::kHoldInodeLock:
+    case WorkerJobKind::kForcePermissions:
+    case WorkerJobKind::kForcePushedPermissions:
       TRY(open_target());
       TRY(send_empty_change(target));
       break;

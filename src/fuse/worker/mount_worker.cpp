@@ -89,8 +89,11 @@ bool MountWorker::is_waiting_for_lock(WorkerJobKey key) const {
 void MountWorker::identify_request(Request& request) {
   if (const Execution* execution = find_execution(request.header.pid)) {
     request.worker_job = execution->job->get_key();
-  } else if (is_from_killed_worker(request) || is_internal_caller(request.header.pid)) {
+  } else if (is_from_killed_worker(request)) {
     request.worker_job = {.kind = WorkerJobKind::kForceAttributes};
+  } else if (request.header.opcode == FUSE_READ &&
+             request.get_argument<fuse_read_in>().fh == kWorkerFileHandle) {
+    request.worker_job = {WorkerJobKind::kWakeFutexes, request.header.nodeid};  // From its child.
   }
 }
 
@@ -105,7 +108,6 @@ Task<> MountWorker::supervise_processes() {
     retirements_.spawn(retire_process(std::move(process_)));
     last_sent_job_id_ = 0;
     for (Execution& execution : std::views::values(executions_)) {
-      mark_internal_thread(execution.thread_id, false);
       execution = {execution.job};
     }
     while (!process_) {
@@ -162,7 +164,6 @@ void MountWorker::send_commands() {
 
 void MountWorker::receive_reports() {
   while (const Result<WorkerReport> report = receive_report(process_->get_socket())) {
-    mark_internal_thread(report->thread_id, report->stage != JobStage::kFinished);
     if (report->stage == JobStage::kFinished) {
       finish_job(report->job_id, report->result);
     } else {

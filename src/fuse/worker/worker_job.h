@@ -22,6 +22,12 @@ enum class WorkerJobKind : uint8_t {
   kForceAttributes,
   // The same, with a reply that may be withheld.
   kHoldInodeLock,
+  // A refresh and a forced change for PermissionSynchronizer.
+  kFetchPermissions,
+  kForcePermissions,
+  // The same, but answered from the message of another node.
+  kFetchPushedPermissions,
+  kForcePushedPermissions,
   // open_by_handle_at(). The handle of a removed directory is stale unless it has a dentry.
   kOpenHandle,
   // These look up one name in the directory. If the table has the `entry_inode` under it, the first

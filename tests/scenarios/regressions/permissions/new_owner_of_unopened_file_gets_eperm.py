@@ -1,4 +1,4 @@
-"""After a remote chown, the new owner gets EPERM on an O_PATH descriptor of a regular file.
+"""After a remote chown, the new owner can use an O_PATH descriptor of a regular file.
 
 --control calls chown on the node of the descriptors.
 """
@@ -6,7 +6,6 @@
 import errno
 import os
 import sys
-import time
 
 from fault_cluster import Cluster, exit_with_verdict
 
@@ -20,7 +19,6 @@ def main() -> int:
         targets, errors = {"file": f"/proc/self/fd/{file}"}, {}
         for name in targets:
             os.chown(cluster.get_path(1 if "--control" in sys.argv else 0, name), NEW_OWNER, -1)
-        time.sleep(2)
         os.seteuid(NEW_OWNER)
         for name, target in targets.items():
             try:

@@ -6,7 +6,6 @@ The owner is a member of the new group, but not of the old one. --control runs c
 import os
 import stat
 import sys
-import time
 
 from fault_cluster import Cluster, exit_with_verdict
 
@@ -21,7 +20,6 @@ def main() -> int:
         os.chown(path, USER_ID, OLD_GROUP_ID)
         descriptor = os.open(cluster.get_path(1, "directory"), os.O_RDONLY)
         os.chown(path, -1, NEW_GROUP_ID)
-        time.sleep(2)
         os.setgroups([NEW_GROUP_ID])
         os.seteuid(USER_ID)
         try:

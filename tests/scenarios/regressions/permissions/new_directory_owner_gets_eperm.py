@@ -6,7 +6,6 @@
 import errno
 import os
 import sys
-import time
 
 from fault_cluster import Cluster, exit_with_verdict
 
@@ -21,7 +20,6 @@ def main() -> int:
         targets, errors = {"directory": directory, ".": f"/proc/self/fd/{root}"}, {}
         for name in targets:
             os.chown(cluster.get_path(1 if "--control" in sys.argv else 0, name), NEW_OWNER, -1)
-        time.sleep(2)
         os.seteuid(NEW_OWNER)
         for name, target in targets.items():
             try:
