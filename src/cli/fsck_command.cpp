@@ -13,6 +13,7 @@ struct FsckArguments {
   std::string disk_url;
   bool prints_json = false;
   bool repairs_volume = false;
+  bool verifies_data = false;
 };
 
 nlohmann::ordered_json to_json(const FsckReport& report) {
@@ -48,13 +49,15 @@ void print_report(const Report& report, const std::string& text, bool prints_jso
                                  : boost::trim_copy(text));
 }
 
-Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints_json) {
-  const FsckReport report = CO_TRY(
-      co_await check_volume(environment, disk, make_progress_printer(environment.loop, 10s)));
+Task<Result<>> run_check(Environment environment, BlockDevice& disk, bool prints_json,
+                         bool verifies_data) {
+  const FsckReport report = CO_TRY(co_await check_volume(
+      environment, disk, make_progress_printer(environment.loop, 10s), verifies_data));
   print_report(report, report.to_string(), prints_json);
   if (!report.is_clean()) {
     co_return make_error(kErrorCorrupt,
-                         "fsck found {} problems, which --repair corrects; the first is: {}",
+                         "fsck found {} problems, which --repair corrects unless they are in file "
+                         "data; the first is: {}",
                          report.problem_count, report.problems.front());
   }
   co_return {};
@@ -83,9 +86,11 @@ Task<Result<>> run_repair(Environment environment, BlockDevice& disk, bool print
 
 }  // namespace
 
-Result<> run_fsck(const std::string& disk_url, bool prints_json, bool repairs_volume) {
+Result<> run_fsck(const std::string& disk_url, bool prints_json, bool repairs_volume,
+                  bool verifies_data) {
   return run_disk_task(disk_url, [&](Environment environment, BlockDevice& disk) {
-    return (repairs_volume ? run_repair : run_check)(environment, disk, prints_json);
+    return repairs_volume ? run_repair(environment, disk, prints_json)
+                          : run_check(environment, disk, prints_json, verifies_data);
   });
 }
 
@@ -97,11 +102,16 @@ void add_fsck_command(CLI::App& app, CommandAction& action) {
   command->add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command->add_flag("--repair", arguments->repairs_volume,
                     "Replay the logs and correct every problem; without it, fsck never writes");
+  command
+      ->add_flag("--verify-data", arguments->verifies_data,
+                 "Also read all file data and verify its checksums")
+      ->excludes("--repair");
   command->footer(
       "Examples:\n  rollfs fsck tcp://127.0.0.1:7600\n  rollfs fsck tcp://127.0.0.1:7600 --repair");
   command->callback([arguments, &action] {
     action = [arguments] {
-      return run_fsck(arguments->disk_url, arguments->prints_json, arguments->repairs_volume);
+      return run_fsck(arguments->disk_url, arguments->prints_json, arguments->repairs_volume,
+                      arguments->verifies_data);
     };
   });
 }

@@ -1,5 +1,6 @@
 #include "cli/status_command.h"
 
+#include "base/escape.h"
 #include "node/control/control_client.h"
 
 namespace rollfs {
@@ -11,7 +12,7 @@ struct StatusArguments {
 };
 
 std::string format_value(const nlohmann::json& value) {
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  return value.is_string() ? escape_control_characters(value.get<std::string>()) : value.dump();
 }
 
 // Prints one line per value, and then one line per element of each list. Omits the counters.

@@ -65,6 +65,18 @@ Extent Extent::clip_to(uint64_t begin, uint64_t end) const {
   return part;
 }
 
+Result<> verify_extent(const Superblock& superblock, const Extent& extent, ByteSpan content) {
+  for (size_t index = 0; index < extent.checksums.size(); ++index) {
+    if (const Result<> result = verify_block(content.subspan(index * kBlockSize, kBlockSize),
+                                             extent.get_pointer(index), superblock);
+        !result) {
+      return add_context(result.error(),
+                         fmt::format("data at offset {}", (extent.key + index) * kBlockSize));
+    }
+  }
+  return {};
+}
+
 size_t get_extent_capacity(size_t size) {
   return (size - sizeof(DiskNodeHeader)) / sizeof(DiskExtent);
 }

@@ -37,6 +37,9 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+// Fails with kErrorCorrupt unless each block of `content` matches its checksum in the file extent.
+Result<> verify_extent(const Superblock& superblock, const Extent& extent, ByteSpan content);
+
 enum class TreeKind : uint8_t { kFile, kDirectory };
 
 struct ExtentNode {

@@ -1,5 +1,6 @@
 #include "fs/cluster_filesystem.h"
 
+#include "fs/damage/scrubber.h"
 #include "fs/forwarding/write_forwarder.h"
 #include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
@@ -81,6 +82,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     adopter_.handle_view_change();
     forwarder_.handle_view_change();
     open_files_.handle_view_change();
+    scrubber_.handle_view_change();
   }
 
   Task<Result<>> prepare_version_change(ProtocolVersion target) override {
@@ -96,6 +98,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> stop() override {
     is_running_ = false;
+    co_await scrubber_.stop();
+    co_await damage_monitor_.stop();
     co_await write_server_.pause_until(TimePoint::max());
     prefetcher_.stop();
     watcher_.stop();
@@ -186,6 +190,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     restored_space_guard_ =
         volume_.locks.restore_guard(make_lock_name(LockType::kSpace), LockMode::kProtectedRead);
   }
+
+  DamageMonitor& get_damage_monitor() override { return damage_monitor_; }
+  Scrubber& get_scrubber() override { return scrubber_; }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
     std::vector<InodeId> ids;
@@ -526,6 +533,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Volume volume_;
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};
+  SystemFiles system_files_{volume_, space_};
   DataCache cache_;
   InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_};
   ReferenceTable references_{volume_, inodes_};
@@ -555,6 +563,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;
+  DamageMonitor damage_monitor_{services_, system_files_};
+  Scrubber scrubber_{services_, system_files_, damage_monitor_};
   InterruptedCalls interrupted_calls_{services_, attributes_, forwarder_};
 };
 

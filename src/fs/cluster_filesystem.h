@@ -12,6 +12,9 @@
 
 namespace rollfs {
 
+class DamageMonitor;
+class Scrubber;
+
 struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
   // Changes of data, names and attributes return before their commit.
@@ -92,6 +95,9 @@ class ClusterFilesystem : public Filesystem {
   // Follows LockManager::restore_state() in the same step. Replay the log before start(), and
   // before any lock is released.
   virtual void restore_state(SnapshotReader& reader) = 0;
+
+  virtual DamageMonitor& get_damage_monitor() = 0;
+  virtual Scrubber& get_scrubber() = 0;
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;

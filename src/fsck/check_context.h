@@ -138,6 +138,7 @@ struct CheckContext {
   const Superblock& superblock;
   VolumeReader reader;
   ProgressHandler handle_progress;
+  bool verifies_data = false;
   FsckReport report;
   ScanObserver* observer = nullptr;  // With one, no unit is claimed.
 

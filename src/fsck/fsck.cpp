@@ -58,15 +58,16 @@ Task<Result<>> scan_volume(CheckContext& context, const View& view) {
 
 Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
                                           const Superblock& superblock, const View& view,
-                                          ProgressHandler handle_progress) {
+                                          ProgressHandler handle_progress, bool verifies_data) {
   CheckContext context(loop, disk, superblock, std::move(handle_progress));
+  context.verifies_data = verifies_data;
   CO_TRY(co_await scan_volume(context, view));
   CO_TRY(co_await check_allocation(context));
   co_return std::move(context.report);
 }
 
 Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk,
-                                      ProgressHandler handle_progress) {
+                                      ProgressHandler handle_progress, bool verifies_data) {
   const Superblock superblock = CO_TRY(co_await read_superblock(disk));
   const View view = CO_TRY(co_await read_current_view(disk, superblock));
   const bool is_in_use = CO_TRY(co_await is_volume_in_use(environment, disk, superblock));
@@ -75,8 +76,8 @@ Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk
   }
 
   RedirectingDevice volume_disk(environment.loop, disk, view.quarantine);
-  FsckReport report = CO_TRY(co_await run_check_passes(environment.loop, volume_disk, superblock,
-                                                       view, std::move(handle_progress)));
+  FsckReport report = CO_TRY(co_await run_check_passes(
+      environment.loop, volume_disk, superblock, view, std::move(handle_progress), verifies_data));
   const std::vector<Heartbeat> later_heartbeats =
       CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));
   if (!later_heartbeats.empty()) {

@@ -51,6 +51,7 @@ struct FsckReport {
 // report; the call fails only if the volume is in use (EBUSY), if it has no valid superblock or
 // view record, or on an I/O error.
 Task<Result<FsckReport>> check_volume(Environment environment, BlockDevice& disk,
-                                      ProgressHandler handle_progress = {});
+                                      ProgressHandler handle_progress = {},
+                                      bool verifies_data = false);
 
 }  // namespace rollfs

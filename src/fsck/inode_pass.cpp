@@ -62,11 +62,24 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
   }
 }
 
+Task<Result<>> verify_file_data(CheckContext& context, const std::vector<Extent>& extents) {
+  constexpr uint64_t kReadBlockCount = kScanBatchSize / kBlockSize;
+  for (const Extent& extent : extents) {
+    for (uint64_t index = 0; index < extent.checksums.size(); index += kReadBlockCount) {
+      const Extent part = extent.clip_to(extent.key + index, extent.key + index + kReadBlockCount);
+      const Buffer data =
+          CO_TRY(co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize));
+      CO_TRY(verify_extent(context.superblock, part, data.get_span()));
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> check_file_tree(CheckContext& context, RecordNumber number, InodeRecord inode) {
   const std::vector<Extent> extents = CO_TRY(co_await read_leaf_extents(
       context, std::move(inode.root), TreeKind::kFile, Owner::from_inode(number)));
   check_file_extents(context, number, inode.fields, extents);
-  co_return {};
+  co_return context.verifies_data ? co_await verify_file_data(context, extents) : Result<>();
 }
 
 void check_free_record(CheckContext& context, RecordNumber number, const Result<Metadata>& sector) {
@@ -97,7 +110,7 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
     tree_checks.push_back(
         context.report_damage("inode", number, check_xattr_block(context, number, inode.fields)));
   }
-  if (inode.root.level == 0) {
+  if (inode.root.level == 0 && !context.verifies_data) {
     check_file_extents(context, number, inode.fields, inode.root.extents);
   } else {
     tree_checks.push_back(

@@ -9,7 +9,8 @@ namespace rollfs {
 // Runs all of the following.
 Task<Result<FsckReport>> run_check_passes(EventLoop& loop, BlockDevice& disk,
                                           const Superblock& superblock, const View& view,
-                                          ProgressHandler handle_progress);
+                                          ProgressHandler handle_progress,
+                                          bool verifies_data = false);
 
 // Runs all of the following but the last.
 Task<Result<>> scan_volume(CheckContext& context, const View& view);

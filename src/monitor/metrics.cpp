@@ -32,6 +32,7 @@ constexpr auto kMetrics = std::to_array<MetricDefinition>({
     {"pending_requests", "pending_request_count", "Unanswered requests of the kernel"},
     {"oldest_request_seconds", "oldest_request_ms", "Age of the oldest unanswered request"},
     {"io_errors_total", "io_error_count", "Requests that failed with EIO"},
+    {"damaged_files", "damaged_file_count", "Files and structures that are known to be damaged"},
     {"read_bytes_total", "read_bytes", "Bytes returned by read requests"},
     {"written_bytes_total", "written_bytes", "Bytes accepted by write requests"},
     {"commits_total", "commit_count", "Log commits"},
@@ -133,6 +134,21 @@ void write_versions(MetricWriter& writer) {
       });
 }
 
+void write_damaged_files(MetricWriter& writer) {
+  writer.write_family("damaged_file_info", "gauge", "One damaged file", "damaged_files",
+                      [&](const MountSample& mount, const Json& files) {
+                        for (const Json& file : files) {
+                          if (const Json& path = file.at("path"); !file.at("inode").is_null()) {
+                            writer.write_sample(
+                                fmt::format("{},{},{}", mount.label,
+                                            format_label("path", path.is_null() ? "" : path),
+                                            format_label("inode", file.at("inode").dump())),
+                                1);
+                          }
+                        }
+                      });
+}
+
 void write_operation_totals(MetricWriter& writer, std::string_view name, std::string_view help,
                             const std::string& field) {
   writer.write_family(
@@ -171,6 +187,7 @@ std::string collect_metrics(const std::vector<std::filesystem::path>& mountpoint
   MetricWriter writer(std::move(mounts));
   write_scalars(writer);
   write_versions(writer);
+  write_damaged_files(writer);
   write_operation_totals(writer, "requests_total", "Answered requests of the kernel", "count");
   write_operation_totals(writer, "request_seconds_total", "Time spent on them", "seconds");
   write_latency_histogram(writer);

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/damage/scrubber.h"
 #include "fs/space/grace_period.h"
 #include "membership/read_superblock.h"
 #include "membership/replay_runner.h"
@@ -141,6 +142,12 @@ class RejoiningNode final : public Node {
     }
     CO_TRY(check_is_serving());
     co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
+  }
+
+  Task<Result<>> run_with_filesystem(
+      std::function<Task<Result<>>(ClusterFilesystem&)> start_task) override {
+    CO_TRY(check_is_serving());
+    co_return co_await run_in_incarnation(start_task(incarnation_->get_filesystem()));
   }
 
   void set_filesystem_options(const FilesystemOptions& options) override {
@@ -460,7 +467,20 @@ class RejoiningNode final : public Node {
     co_await monitor_acl_support();
   }
 
+  void enable_scrubber() {
+    Scrubber& scrubber = incarnation_->get_filesystem().get_scrubber();
+    DiskFeatures* const features = &incarnation_->get_disk_features();
+    const auto clear_flag = [](Superblock& superblock) { superblock.has_unverified_data = false; };
+    scrubber.set_superblock_hooks(
+        {std::bind_front(&DiskFeatures::repair_superblock, features),
+         std::bind_front(&DiskFeatures::change_superblock, features, clear_flag)});
+    if (!options_.mount.is_snapshot) {
+      scrubber.enable_resumption(/*is_successor=*/is_restored_);
+    }
+  }
+
   void start_serving() {
+    enable_scrubber();
     publish_protection(incarnation_->get_membership().get_reservation_key(), TimePoint::max());
     frontend_.attach_file_locks(incarnation_->get_file_locks());
     incarnation_->get_file_locks().set_queries_paused(false);

@@ -41,10 +41,12 @@ class Node : public MountBackend, public NodeHandover {
   virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
   // See VolumeGrowth::grow_volume(). Also fails with EAGAIN unless the node is serving.
   virtual Task<Result<GrowthResult>> grow_volume() = 0;
-  // These three fail with EAGAIN unless the node is serving, and with EBUSY if that ends.
+  // These four fail with EAGAIN unless the node is serving, and with EBUSY if that ends.
   virtual Task<Result<>> advance_acls(AclStage stage) = 0;  // See DiskFeatures.
   virtual Task<Result<>> refresh_disk_features() = 0;
   virtual Task<Result<>> flush_data() = 0;  // Makes every change durable that has returned.
+  virtual Task<Result<>> run_with_filesystem(
+      std::function<Task<Result<>>(ClusterFilesystem&)> start_task) = 0;
   // Also applies to later incarnations.
   virtual void set_filesystem_options(const FilesystemOptions& options) = 0;
 

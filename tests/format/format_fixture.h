@@ -3,10 +3,12 @@
 
 #include <sys/stat.h>
 
+#include "format/damage_list.h"
 #include "format/directory.h"
 #include "format/group.h"
 #include "format/inode.h"
 #include "format/log_entry.h"
+#include "format/scrub_state.h"
 #include "format/slot.h"
 #include "support/required_value.h"
 #include "support/result_matchers.h"
@@ -41,6 +43,22 @@ class FormatSamples {
   Superblock superblock_ = require_value(plan_layout(kGiB, 512));
   Metadata metadata_{MetadataType::kInode, 0x0102, {std::byte{0xab}, std::byte{0xcd}}};
   ExtentNode node_{.level = 1, .extents = {{0, 1, 0x2000}, {0x30, 1, 0x2001}}};
+  ExtentNode checksummed_leaf_{.extents = {{2, 2, 0x2000, false, {0x11, 0x12}}, {5, 1, 0x2003}}};
+  DamageList damage_list_{{{0x11, 0x12}, 0x13, 0x14, 0x15, 0x16, {0x21, 0x22}, "/a", "bad"}};
+  ScrubState scrub_state_{.phase = ScrubPhase::kRunning,
+                          .options = {.adds_checksums = true, .rate = kMiB},
+                          .runner = {5, 6},
+                          .start_time = {0x21, 0x22},
+                          .update_time = {0x23, 0x24},
+                          .total_size = 0x31,
+                          .checked_size = 0x32,
+                          .checked_inode_count = 0x33,
+                          .unverified_size = 0x34,
+                          .checksummed_size = 0x35,
+                          .repair_count = 0x36,
+                          .next_record = 0x41,
+                          .cursors = {{0x40, 0x42}},
+                          .repaired_directory = {0x43, 0x44}};
   InodeRecord inode_{{.generation = 0x11,
                       .mode = S_IFDIR | 0755,
                       .link_count = 1,

@@ -83,6 +83,42 @@ TEST_F(GoldenBytesTest, MetadataTypes) {
   }
 }
 
+TEST_F(GoldenBytesTest, ExtentsWithChecksums) {
+  const Bytes golden = decode_hex(
+      "0000 0200 0200000000000000 02000040 0020000000000000 11000000 12000000 "
+      "0500000000000000 01000000 0320000000000000");
+  EXPECT_EQ(encode_node(checksummed_leaf_), golden);
+  EXPECT_EQ(require_value(decode_extent_node(golden, TreeKind::kFile, superblock_)),
+            checksummed_leaf_);
+}
+
+// The low half of the hash that BlockHashTest expects.
+TEST_F(GoldenBytesTest, BlockChecksum) {
+  Bytes block(kBlockSize);
+  std::ranges::generate(block,
+                        [index = 0]() mutable { return static_cast<std::byte>(index++ % 251); });
+  superblock_.volume_id = 0x0123456789abcdef;
+  EXPECT_EQ(compute_block_checksum(block, superblock_), 0xe81ca59c);
+}
+
+TEST_F(GoldenBytesTest, DamageList) {
+  const Bytes golden = decode_hex(
+      "1100000000000000 12000000 1300000000000000 1400000000000000 1500000000000000 "
+      "1600000000000000 2100000000000000 22000000 02000000 03000000 2f61 626164");
+  EXPECT_EQ(encode_damage_list(damage_list_), golden);
+  EXPECT_EQ(require_value(decode_damage_list(golden)), damage_list_);
+}
+
+TEST_F(GoldenBytesTest, ScrubState) {
+  const Bytes golden = decode_hex(
+      "01 02 0500 0600000000000000 0000100000000000 2100000000000000 22000000 "
+      "2300000000000000 24000000 3100000000000000 3200000000000000 3300000000000000 "
+      "3400000000000000 3500000000000000 3600000000000000 4100000000000000 "
+      "4300000000000000 44000000 4000000000000000 4200000000000000");
+  EXPECT_EQ(encode_scrub_state(scrub_state_), golden);
+  EXPECT_EQ(require_value(decode_scrub_state(golden)), scrub_state_);
+}
+
 TEST_F(GoldenBytesTest, ExtentNode) {
   const Bytes golden = decode_hex(
       "0100 0200 0000000000000000 01000000 0020000000000000 "

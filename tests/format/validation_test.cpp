@@ -263,5 +263,14 @@ TEST_F(ValidationTest, MutatedSuperblocksAndLogEntriesStayWithinTheVolume) {
   }
 }
 
+TEST_F(ValidationTest, RejectsChecksumsThatAreMissingOrOfUnwrittenBlocks) {
+  for (const Extent& extent : {Extent{0, 2, 0x2000, false, {1}}, Extent{0, 1, 0x2000, true, {1}},
+                               Extent{0, (1U << 30) - 1, 0x2000, false, {1}}}) {
+    EXPECT_EQ(get_error_code(
+                  decode_extent_node(encode_node({0, {extent}}), TreeKind::kFile, superblock_)),
+              kErrorCorrupt);
+  }
+}
+
 }  // namespace
 }  // namespace rollfs

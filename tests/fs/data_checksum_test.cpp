@@ -27,6 +27,14 @@ TEST_F(DataChecksumTest, DetectsTheBlockOfAnotherFile) {
   get_disk().write_image(find_data_offset(id, 0),
                          get_disk().read_image(find_data_offset(other_id, 0), kBlockSize));
   EXPECT_EQ(get_error_code(get_node(1).read_file("/public")), kErrorCorrupt);
+
+  ASSERT_OK(cluster_->run_fsck());
+  SimulatedProcess& process = cluster_->get_tool_process();
+  const auto device = get_disk().open_device(process);
+  const FsckReport report = require_value(cluster_->get_simulator().run_task(
+      process, check_volume(process.get_environment(), *device, {}, /*verifies_data=*/true)));
+  EXPECT_THAT(report.problems, testing::ElementsAre(testing::StartsWith(
+                                   fmt::format("inode {}: data at offset 0", id.number))));
 }
 
 TEST_F(DataChecksumTest, DetectsAnExtentNodeThatIsValidButStale) {

@@ -82,8 +82,8 @@ class MetadataTargets : FormatSamples {
         make_payload_target(MetadataType::kPendingNames,
                             std::vector<PendingName>{{kRootInode, entries_.front()}},
                             decode_pending_names, encode_pending_names),
-        make_extent_target(TreeKind::kFile),
-        make_extent_target(TreeKind::kDirectory),
+        make_extent_target(TreeKind::kFile, node_),
+        make_extent_target(TreeKind::kDirectory, node_),
         make_payload_target(MetadataType::kGroupHeader, group_, decode_group_header,
                             encode_group_header),
         make_payload_target(MetadataType::kGroupHeader, GroupHeader{group_.bitmaps, 1, true},
@@ -104,6 +104,9 @@ class MetadataTargets : FormatSamples {
         make_lock_value_target<BucketValue>({{1, 2}, {1, 2, encode_bucket_entries(entries_)}},
                                             decode_bucket_value, encode_bucket_value),
         make_inode_value_target(),
+        make_extent_target(TreeKind::kFile, checksummed_leaf_),
+        make_round_trip_target<DamageList>({damage_list_}, decode_damage_list, encode_damage_list),
+        make_round_trip_target<ScrubState>({scrub_state_}, decode_scrub_state, encode_scrub_state),
     });
   }
 
@@ -141,14 +144,14 @@ class MetadataTargets : FormatSamples {
         [=](const T& value) { return concatenate_bytes(encode(value)); });
   }
 
-  [[nodiscard]] FuzzTarget make_extent_target(TreeKind kind) const {
+  [[nodiscard]] FuzzTarget make_extent_target(TreeKind kind, const ExtentNode& sample) const {
     const auto decode = [kind](const Metadata& block, const Superblock& layout) {
       const ExtentNode node =
           decode_extent_node(block.payload, kind, layout).value_or(ExtentNode{});
       const Extent reference{.key = node.extents.empty() ? 0 : node.extents.front().key};
       return decode_child_node(block, reference, node.level + 1, kind, layout);
     };
-    return make_payload_target(MetadataType::kExtentNode, node_, decode, encode_node);
+    return make_payload_target(MetadataType::kExtentNode, sample, decode, encode_node);
   }
 
   // A heartbeat is a whole sector, so it also covers the envelope of every other structure.

@@ -104,8 +104,9 @@ Task<Result<>> DamageMonitor::record_damage(DamageReport report) {
       .detection_time = volume_.get_timestamp(),
       .cause = report.cause.to_string()};
   count_probe("fs.damage_recorded");
-  if (report.inode != 0) {
-    co_await describe_inode(entry);
+  if (report.inode != 0 && !co_await describe_inode(entry)) {
+    log_entry(entry);
+    co_return {};
   }
   const Result<> result =
       co_await update_entries([&](DamageList& entries) { add_entry(entries, entry); });
@@ -115,11 +116,14 @@ Task<Result<>> DamageMonitor::record_damage(DamageReport report) {
   co_return result;
 }
 
-Task<> DamageMonitor::describe_inode(DamageEntry& entry) {
+Task<bool> DamageMonitor::describe_inode(DamageEntry& entry) {
   if (const Result<InodeId> id = co_await services_.inodes.identify_inode(entry.inode.number)) {
     if (const Result<LockedInode> inode =
             co_await services_.inodes.lock(*id, LockMode::kProtectedRead)) {
       const InodeFields& fields = (*inode)->get_fields();
+      if (fields.link_count == 0) {
+        co_return false;
+      }
       entry.inode = *id;
       entry.version = (*inode)->get_version();
       entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
@@ -128,6 +132,7 @@ Task<> DamageMonitor::describe_inode(DamageEntry& entry) {
   if (Result<std::string> path = co_await find_path(services_, entry.parent, entry.inode.number)) {
     entry.path = std::move(*path);
   }
+  co_return entry.version != 0 || entry.parent != 0;
 }
 
 Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
@@ -181,8 +186,7 @@ Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skip
   for (const uint64_t key : {entry.first_key, entry.last_key}) {
     const PartCheck check = CO_TRY(co_await check_inode_part(volume_, {number, key}));
     if (check.damage && check.fields && check.fields->generation == entry.inode.generation) {
-      co_await describe_inode(entry);
-      co_return true;
+      co_return co_await describe_inode(entry);
     }
   }
   co_return false;

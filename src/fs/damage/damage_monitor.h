@@ -34,8 +34,9 @@ class DamageMonitor {
   void accept_report(DamageReport report);
   void start_worker();
   Task<> run_worker();
-  // Sets the identity, the version and the path of `entry`, where they can be read.
-  Task<> describe_inode(DamageEntry& entry);
+  // Sets the identity, the version and the path of `entry`, where they can be read. Returns false
+  // for an orphan.
+  Task<bool> describe_inode(DamageEntry& entry);
   Task<Result<>> recheck_entries(bool skips_unchanged);
   Task<Result<bool>> is_still_damaged(DamageEntry& entry, bool skips_unchanged);
   Task<Result<>> update_entries(std::function<void(DamageList&)> modify_entries);

@@ -158,6 +158,7 @@ Task<Result<>> Scrubber::prepare_first_pass() {
     co_await worker_wakeup_.wait_until(volume_.get_loop().get_time() + kCheckpointDelay);
   }
   CO_TRY(co_await volume_.log.checkpoint());
+  CO_TRY(co_await hooks_.repair_superblock());
   CO_TRY(co_await system_files_.scrub_files());
   co_return co_await monitor_.recheck_all_entries();
 }
@@ -177,6 +178,11 @@ Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {
   co_await scope.join();
   CO_TRY(std::move(save_result));
   CO_TRY(std::move(*result));
+  if (const Superblock& superblock = volume_.superblock; superblock.has_unverified_data &&
+                                                         !superblock.is_converting &&
+                                                         pass.get_state().unverified_size == 0) {
+    CO_TRY(co_await hooks_.clear_unverified_flag());
+  }
   CO_TRY(co_await save_progress(ScrubPhase::kFinished));
   log_info("the scrub has finished, with {} inodes and {} checked",
            pass.get_state().checked_inode_count, format_size(pass.get_state().checked_size));

@@ -12,6 +12,11 @@ class ScrubPass;
 // second, and ends if it then finds the state changed. If it leaves, the coordinator takes over.
 class Scrubber {
  public:
+  struct SuperblockHooks {
+    std::function<Task<Result<>>()> repair_superblock;
+    std::function<Task<Result<>>()> clear_unverified_flag;
+  };
+
   Scrubber(const NamespaceServices& services, SystemFiles& system_files, DamageMonitor& monitor)
       : services_(services),
         volume_(services.volume),
@@ -23,6 +28,7 @@ class Scrubber {
   Task<Result<>> stop_scrub();
   Task<Result<ScrubState>> read_state();
 
+  void set_superblock_hooks(SuperblockHooks hooks) { hooks_ = std::move(hooks); }
   // From now on, this node continues a scrub that has no running member.
   // After a live upgrade, `is_successor` makes it continue its own.
   void enable_resumption(bool is_successor);
@@ -45,6 +51,7 @@ class Scrubber {
   Volume& volume_;
   SystemFiles& system_files_;
   DamageMonitor& monitor_;
+  SuperblockHooks hooks_;
   ScrubPass* pass_ = nullptr;
   bool is_resumption_enabled_ = false;
   bool has_state_changed_ = false;  // Since the worker last read it.

@@ -241,8 +241,16 @@ Task<Result<>> NameLockSet::lock_inodes(std::span<LockedName> names) {
     }
   }
   for (const InodeId id : ids) {
-    LockedInode inode = CO_TRY(co_await services_.lock_listed_inode(id));
-    guards_.inodes[id.number] = std::move(inode);
+    const bool is_required = std::ranges::any_of(names, [id](const LockedName& name) {
+      return name.entry && name.entry->inode.number == id.number &&
+             (!name.is_removed || name.is_directory());
+    });
+    Result<LockedInode> inode = co_await services_.lock_listed_inode(id);
+    if (inode) {
+      guards_.inodes[id.number] = std::move(*inode);
+    } else if (is_required || inode.error().code != kErrorCorrupt) {
+      co_return Failure(inode.error());
+    }
   }
   co_return {};
 }

@@ -22,10 +22,12 @@ struct LockedName {
   AccessRules directory_rules;
   LockedDirectory* directory = nullptr;
   LockedBucket* bucket = nullptr;
-  LockedInode* inode = nullptr;                  // If there is an entry.
+  LockedInode* inode = nullptr;                  // If there is an entry. See is_damaged().
   LockedDirectory* removed_directory = nullptr;  // If `is_removed` and the entry is a directory.
 
   [[nodiscard]] bool is_directory() const { return entry && S_ISDIR(entry->file_type); }
+  // The inode of a removed file may be damaged, and is then not locked.
+  [[nodiscard]] bool is_damaged() const { return entry && !inode->inode; }
 };
 
 // Which locks are needed depends on the entries, which are stable only under those locks. So the

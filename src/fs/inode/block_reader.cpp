@@ -18,18 +18,6 @@ Task<Result<Buffer>> read_and_verify(BlockDevice& disk, BlockNumber first_block,
   co_return content;
 }
 
-Result<> verify_extent(const Superblock& superblock, const Extent& extent, ByteSpan content) {
-  for (size_t index = 0; index < extent.checksums.size(); ++index) {
-    if (const Result<> result = verify_block(content.subspan(index * kBlockSize, kBlockSize),
-                                             extent.get_pointer(index), superblock);
-        !result) {
-      return add_context(result.error(),
-                         fmt::format("data at offset {}", (extent.key + index) * kBlockSize));
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Task<Result<Buffer>> read_extent_blocks(const Volume& volume, Extent extent) {

@@ -271,7 +271,11 @@ Task<Result<>> FileData::prefetch_data(InodeId id, uint64_t max_size) {
 
 Task<Result<>> FileData::read_extent(Inode& inode, Extent extent, Buffer& output) {
   const uint64_t first_block = extent.key;
-  output = CO_TRY(co_await read_extent_blocks(volume_, std::move(extent)));
+  Result<Buffer> data = co_await read_extent_blocks(volume_, std::move(extent));
+  if (!data) {
+    volume_.report_damage({inode.get_id().number, data.error(), first_block});
+  }
+  output = CO_TRY(std::move(data));
   inode.data.insert_clean(first_block, output, 0);
   co_return {};
 }

@@ -1,5 +1,6 @@
 #include "fs/operations/rename_operations.h"
 
+#include "base/log.h"
 #include "fs/directory/name_lock_set.h"
 
 namespace rollfs {
@@ -44,6 +45,11 @@ void assign_name(const NamespaceServices& services, const LockedName& name, Inod
 
 // Removes the link of the file that `name` referred to when it was locked.
 void drop_old_link(const NamespaceServices& services, const LockedName& name) {
+  if (name.is_damaged()) {
+    log_warning("replaced the damaged inode {}, whose space only a repair can free",
+                name.entry->inode.number);
+    return;
+  }
   if (name.removed_directory != nullptr) {
     (*name.removed_directory)->modify_fields().is_removed = true;
   }
@@ -56,6 +62,10 @@ Result<uint32_t> check_name(const LockedName& name, const NameCheck& check) {
 }
 
 Result<> check_entry(const LockedName& name, const ExpectedInodes& expected) {
+  if (name.is_damaged() &&
+      check_expected_inodes(expected, make_placeholder_id(name.entry->inode.number))) {
+    return {};
+  }
   return check_expected_inodes(expected, name.entry ? name.entry->inode : InodeId{});
 }
 

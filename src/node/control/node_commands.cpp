@@ -2,6 +2,7 @@
 
 #include "node/control/cluster_commands.h"
 #include "node/control/control_protocol.h"
+#include "node/control/scrub_commands.h"
 
 namespace rollfs {
 namespace {
@@ -9,11 +10,13 @@ namespace {
 using Json = nlohmann::json;
 
 Task<Result<Json>> handle_status(Node& node, ControlRequest request) {
+  Json output = co_await describe_damaged_files(node);
   NodeStatus status = node.get_status();
   if (request.message.contains(kOmitViewArgument)) {
     status.view.reset();
   }
-  co_return encode_status(status);
+  output.update(encode_status(status));
+  co_return output;
 }
 
 Task<Result<Json>> handle_filter_peers(Node& node, ControlRequest request) {
@@ -29,6 +32,7 @@ ControlCommandTable make_node_commands(Node& node) {
   commands.emplace(kStatusCommand, std::bind_front(handle_status, std::ref(node)));
   commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
   add_cluster_commands(commands, node);
+  add_scrub_commands(commands, node);
   return commands;
 }
 

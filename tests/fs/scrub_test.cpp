@@ -1,0 +1,390 @@
+// The list of damaged files, the scrub and its repairs.
+#include "fs/damage/scrubber.h"
+#include "fs/damage_fixture.h"
+#include "node/incarnation.h"
+#include "sim_cluster/bad_sector_device.h"
+
+namespace rollfs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class ScrubTest : public DamagedVolumeTest {
+ protected:
+  ClusterFilesystem& get_filesystem(size_t node_index) {
+    return get_node(node_index).get_daemon().find_incarnation()->get_filesystem();
+  }
+
+  static Task<Result<DamageList>> read_entries(DamageMonitor& monitor) {
+    co_await monitor.refresh_entries(60s);
+    co_return monitor.get_entries();
+  }
+
+  std::vector<std::string> list_damaged_paths(size_t node_index) {
+    std::vector<std::string> paths;
+    for (const DamageEntry& entry : require_value(
+             get_node(node_index)
+                 .run_task(read_entries(get_filesystem(node_index).get_damage_monitor())))) {
+      paths.push_back(entry.path);
+    }
+    return paths;
+  }
+
+  Result<> start_scrub(size_t node_index, ScrubOptions options = {}) {
+    return get_node(node_index)
+        .run_task(get_filesystem(node_index).get_scrubber().start_scrub(options));
+  }
+
+  ScrubState read_state(size_t node_index) {
+    return require_value(
+        get_node(node_index).run_task(get_filesystem(node_index).get_scrubber().read_state()));
+  }
+
+  ScrubState wait_for_scrub(size_t node_index) {
+    EXPECT_TRUE(cluster_->wait_until(
+        [&] { return read_state(node_index).phase == ScrubPhase::kFinished; }, 120s));
+    return read_state(node_index);
+  }
+
+  ScrubState run_scrub(size_t node_index, ScrubOptions options = {}) {
+    require_value(start_scrub(node_index, options));
+    return wait_for_scrub(node_index);
+  }
+
+  // Empties all caches and lock values.
+  void remount_all_nodes() {
+    require_value(cluster_->stop_all_nodes());
+    require_value(cluster_->start_all_nodes());
+  }
+
+  // Each file has its own name as its content.
+  InodeId create_directory_with_files(const std::string& path, size_t file_count) {
+    if (!path.empty()) {
+      require_value(get_node(0).create_directory(path));
+    }
+    for (size_t index = 0; index < file_count; ++index) {
+      const std::string name = fmt::format("{:0200}", index);
+      require_value(get_node(0).write_file(fmt::format("{}/{}", path, name), name));
+    }
+    return require_value(get_node(0).open_file(path));
+  }
+
+  // Expects every file of create_directory_with_files(), and counts those with another name.
+  size_t count_renamed_files(size_t node_index, const std::string& path, size_t file_count) {
+    std::set<std::string> contents;
+    size_t renamed_count = 0;
+    for (const std::string& name : require_value(get_node(node_index).list_directory(path))) {
+      const std::string content =
+          require_value(get_node(node_index).read_file(fmt::format("{}/{}", path, name)));
+      EXPECT_TRUE(contents.insert(content).second && (content == name || name.starts_with('#')));
+      renamed_count += content != name ? 1 : 0;
+    }
+    EXPECT_EQ(contents.size(), file_count);
+    return renamed_count;
+  }
+
+  void enable_format_2() {
+    require_value(cluster_->stop_all_nodes());
+    Superblock superblock = cluster_->get_superblock();
+    superblock.has_format_2 = superblock.is_converting = true;
+    get_disk().write_image(0, encode_superblock(superblock));
+    require_value(cluster_->start_all_nodes());
+  }
+
+  void expect_only_leaks() {
+    EXPECT_THAT(
+        stop_and_check_volume().problems,
+        testing::Each(testing::ContainsRegex("leaked|slot headers count|^record [0-9]+: ")));
+  }
+};
+
+TEST_F(ScrubTest, FailedReadNamesTheFileOnEveryNodeUntilItIsOverwritten) {
+  start_cluster();
+  ASSERT_OK(get_node(0).create_directory("/shot"));
+  const InodeId id = write_and_open("/shot/frame", "pixels");
+  flip_bit(find_data_offset(id, 0));
+  EXPECT_THAT(list_damaged_paths(2), IsEmpty());
+  EXPECT_EQ(get_error_code(get_node(1).read_file("/shot/frame")), kErrorCorrupt);
+  EXPECT_THAT(list_damaged_paths(1), ElementsAre("/shot/frame"));
+  EXPECT_THAT(list_damaged_paths(2), ElementsAre("/shot/frame"));
+
+  crash_and_restart_cluster();
+  ASSERT_OK(get_node(0).rename_file("/shot/frame", "/moved"));
+  EXPECT_THAT(list_damaged_paths(0), ElementsAre("/moved"));
+  ASSERT_OK(get_node(0).write_file("/moved", "restored"));
+  EXPECT_THAT(list_damaged_paths(0), IsEmpty());
+  EXPECT_THAT(list_damaged_paths(2), IsEmpty());
+}
+
+TEST_F(ScrubTest, FindsEachKindOfDamageAndDropsRemovedFiles) {
+  start_cluster({.node_count = 2});
+  write_and_open("/intact", generate_data(kMiB, 1));
+  const InodeId data = write_and_open("/data", generate_data(9 * kMiB, 2));
+  const InodeId leaf = write_and_open("/leaf", generate_data(kMiB, 3));
+  const InodeId inode = write_and_open("/inode", "inode");
+  const InodeId xattrs = write_and_open("/xattrs", "");
+  ASSERT_OK(get_node(0).run_task(get_node(0).get_mount().change_xattr(xattrs, {"user.a", "b"})));
+  const InodeId directory = create_directory_with_files("/directory", 1);
+  remount_all_nodes();
+  EXPECT_EQ(run_scrub(0).checked_size, (11 * kMiB) + (2 * kBlockSize));
+  EXPECT_THAT(list_damaged_paths(0), IsEmpty());
+
+  flip_bit(find_data_offset(data, (9 * kMiB) - 1));
+  flip_bit(read_inode_record(leaf).root.extents.at(0).value * kBlockSize);
+  flip_bit(read_inode_record(xattrs).fields.xattr_block * kBlockSize);
+  damage_record(read_directory_index(directory).root.extents.at(0).value);
+  damage_record(inode.number);
+  run_scrub(0);
+  EXPECT_THAT(list_damaged_paths(1),
+              UnorderedElementsAre("/data", "/leaf", "/inode", "/xattrs", "/directory"));
+
+  EXPECT_EQ(get_error_code(get_node(1).rename_file("/inode", "/intact")), kErrorCorrupt);
+  EXPECT_OK(get_node(1).rename_file("/intact", "/inode"));
+  EXPECT_TRUE(has_content(get_node(0).read_file("/inode"), generate_data(kMiB, 1)));
+  for (const char* path : {"/data", "/leaf", "/xattrs"}) {
+    EXPECT_OK(get_node(1).unlink_file(path));
+  }
+  EXPECT_THAT(list_damaged_paths(1), ElementsAre("/directory"));
+  expects_clean_volume_ = false;
+}
+
+TEST_F(ScrubTest, FindsUnreadableSectorsOfDataAndInodes) {
+  std::set<uint64_t> bad_offsets;
+  start_cluster({.node_count = 2});
+  const InodeId inode = write_and_open("/inode", "inode");
+  const InodeId data = write_and_open("/data", "data");
+  NodeOptions& options = get_node(1).get_options();
+  options.open_disk = [&bad_offsets, open_disk = options.open_disk] {
+    return add_bad_sectors(open_disk(), bad_offsets);
+  };
+  remount_all_nodes();
+  bad_offsets = {find_data_offset(data, 0),
+                 cluster_->get_superblock().get_record_offset(inode.number)};
+  run_scrub(1);
+  EXPECT_THAT(list_damaged_paths(1), UnorderedElementsAre("/inode", "/data"));
+  ASSERT_OK(cluster_->stop_all_nodes());
+}
+
+TEST_F(ScrubTest, RestoresAnInodeFromItsLockValue) {
+  start_cluster();
+  const InodeId id = write_and_open("/file", "data");
+  cluster_->advance_clock(3s);
+  damage_record(id.number);
+  run_scrub(2);
+  EXPECT_THAT(list_damaged_paths(2), IsEmpty());
+  remount_all_nodes();
+  EXPECT_TRUE(has_content(get_node(0).read_file("/file"), "data"));
+}
+
+TEST_F(ScrubTest, KeepsItsRateAndStopsFromAnyNode) {
+  start_cluster();
+  write_and_open("/file", generate_data(20 * kMiB, 1));
+  ASSERT_OK(start_scrub(1, {.rate = kMiB}));
+  EXPECT_EQ(get_error_code(start_scrub(2)), EBUSY);
+  cluster_->advance_clock(12s);
+  EXPECT_THAT(read_state(0).checked_size,
+              testing::AllOf(testing::Gt(7 * kMiB), testing::Lt(12 * kMiB)));
+  ASSERT_OK(get_node(2).run_task(get_filesystem(2).get_scrubber().stop_scrub()));
+  cluster_->advance_clock(2s);
+  const uint64_t read_size = get_disk().get_statistics().read_bytes;
+  cluster_->advance_clock(5s);
+  EXPECT_LT(get_disk().get_statistics().read_bytes - read_size, kMiB);
+  EXPECT_EQ(read_state(0).phase, ScrubPhase::kStopped);
+  EXPECT_EQ(run_scrub(1).checked_size, 20 * kMiB);
+}
+
+TEST_F(ScrubTest, RemovesDamagedAttributesOnlyWithRepair) {
+  start_cluster({.node_count = 2, .has_acls = true});
+  const InodeId id = write_and_open("/file", "data");
+  ASSERT_OK(get_node(0).run_task(get_node(0).get_mount().change_xattr(id, {"user.a", "b"})));
+  remount_all_nodes();
+  flip_bit(read_inode_record(id).fields.xattr_block * kBlockSize);
+  EXPECT_EQ(run_scrub(0).repair_count, 0);
+  EXPECT_EQ(run_scrub(0, {.repairs = true}).repair_count, 1);
+  EXPECT_THAT(list_damaged_paths(0), IsEmpty());
+  EXPECT_EQ(require_value(get_node(1).get_attributes("/file")).mode, S_IFREG | 0600);
+  EXPECT_OK(get_node(1).write_file("/file", "new"));
+}
+
+class SeededScrubTest : public ScrubTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  uint64_t generate_below(uint64_t limit) {
+    return cluster_->get_simulator().get_random().generate_below(limit);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededScrubTest, testing::Range<uint64_t>(0, 12));
+
+TEST_P(SeededScrubTest, ResumesWhereItsNodeHasEnded) {
+  start_cluster({.seed = GetParam()});
+  for (int index = 0; index < 20; ++index) {
+    write_and_open(fmt::format("/{}", index), generate_data(kMiB, index));
+  }
+  flip_bit(find_data_offset(write_and_open("/last", "last"), 0));
+  const size_t runner = GetParam() / 4;
+  const size_t observer = (runner + 1) % 3;
+  ASSERT_OK(start_scrub(runner, {.rate = 2 * kMiB}));
+  cluster_->advance_clock(8s + (generate_below(1000) * 1ms));
+  const uint64_t checked_size = read_state(observer).checked_size;
+  ASSERT_THAT(checked_size, testing::AllOf(testing::Gt(8 * kMiB), testing::Lt(20 * kMiB)));
+  if (GetParam() % 4 == 0) {
+    kill_node(runner);
+  } else if (GetParam() % 4 == 1) {
+    crash_and_restart_cluster();
+  } else {
+    ASSERT_OK(GetParam() % 4 == 2 ? get_node(runner).stop() : get_node(runner).upgrade());
+  }
+  EXPECT_TRUE(
+      cluster_->wait_until([&] { return read_state(observer).checked_size != checked_size; }, 30s));
+  EXPECT_GT(read_state(observer).checked_size, checked_size);
+  const ScrubState state = wait_for_scrub(observer);
+  EXPECT_EQ(state.checked_size, (20 * kMiB) + kBlockSize);
+  EXPECT_EQ(state.checked_inode_count, 22);
+  EXPECT_THAT(list_damaged_paths(observer), ElementsAre("/last"));
+}
+
+// A paused scrub continues with pointers to blocks and records that have new owners.
+TEST_P(SeededScrubTest, ReportsNothingForFilesThatChangeMeanwhile) {
+  start_cluster({.seed = GetParam(), .disk = {.size = 64 * kMiB}});
+  create_directory_with_files("/directory", 30);
+  share_directory("/directory");
+  for (int round = 0; probes_.get_count("fs.check_repeated_under_lock") == 0; ++round) {
+    ASSERT_LT(round, 500);
+    if (read_state(2).phase != ScrubPhase::kRunning) {
+      ASSERT_OK(start_scrub(2, {.repairs = true}));
+      cluster_->advance_clock(1500ms);
+    }
+    cluster_->advance_clock(generate_below(10'000) * 1us);
+    get_disk().pause_commands(500ms, get_node(2).get_host());
+    for (int step = 0; step < 30; ++step) {
+      SimulatedNode& node = get_node(generate_below(2));
+      const std::string path = fmt::format("/directory/{}", generate_below(8));
+      if (generate_below(3) == 0) {
+        std::ignore = node.unlink_file(path);
+      } else {
+        ASSERT_OK(node.write_file(path, generate_data(generate_below(500'000), step)));
+      }
+      ASSERT_OK(node.run_task(node.get_daemon().flush_data()));
+    }
+    cluster_->advance_clock(1s);
+  }
+  EXPECT_EQ(wait_for_scrub(2).repair_count, 0);
+  EXPECT_EQ(probes_.get_count("fs.damage_recorded"), 0);
+  EXPECT_GT(probes_.get_count("fs.check_repeated_under_lock"), 0);
+}
+
+TEST_P(SeededScrubTest, RepairsEachStructureOfADirectory) {
+  constexpr size_t kFileCount = 450;
+  start_cluster({.seed = GetParam()});
+  const std::string path = GetParam() < 6 ? "" : "/directory";
+  const InodeId id = create_directory_with_files(path, kFileCount);
+  share_directory(path);
+  const DirectoryIndexRecord index = read_directory_index(id);
+  ASSERT_EQ(index.root.level, 1);
+  const RecordNumber bucket = read_leaf_extents(index.root, TreeKind::kDirectory).at(3).value;
+  const RecordNumber index_record = read_inode_record(id).fields.index_record;
+  const BlockNumber bucket_block =
+      require_value(decode_bucket(read_record(bucket), cluster_->get_superblock())).block;
+  ASSERT_OK(cluster_->stop_all_nodes());
+  const auto get_offset =
+      std::bind_front(&Superblock::get_record_offset, cluster_->get_superblock());
+  const size_t structure = GetParam() % 6;
+  flip_bit(std::array{get_offset(id.number), get_offset(index_record),
+                      get_offset(index.fields.times_record),
+                      index.root.extents.at(0).value * kBlockSize, get_offset(bucket),
+                      bucket_block * kBlockSize}
+               .at(structure) +
+           generate_below(64));
+  ASSERT_OK(cluster_->start_all_nodes());
+  std::ignore = get_node(0).list_directory(path);
+
+  run_scrub(1);
+  EXPECT_THAT(list_damaged_paths(2), ElementsAre(path.empty() ? "/" : path));
+  run_scrub(1, {.repairs = true});
+  EXPECT_THAT(list_damaged_paths(2), IsEmpty());
+  const size_t renamed_count = count_renamed_files(0, path, kFileCount);
+  EXPECT_EQ(renamed_count > 0, structure >= 4);
+  EXPECT_LT(renamed_count, 20);
+  share_directory(path);
+  for (size_t number = 0; number < 300; ++number) {
+    ASSERT_OK(get_node(number % 3).write_file(fmt::format("{}/new{:0200}", path, number), ""));
+  }
+  expect_only_leaks();
+}
+
+TEST_P(SeededScrubTest, RepairThatACrashInterruptsLosesNoFile) {
+  start_cluster({.seed = GetParam()});
+  const InodeId id = create_directory_with_files("/directory", 15);
+  remount_all_nodes();
+  damage_record(read_directory_index(id).root.extents.at(0).value);
+  get_disk().set_latency(20ms, 1ms);  // The new names span several commits.
+  ASSERT_OK(start_scrub(1, {.repairs = true}));
+  ASSERT_TRUE(
+      cluster_->wait_until([&] { return probes_.get_count("fs.directory_rebuilt") > 0; }, 60s));
+  cluster_->advance_clock(GetParam() * 25ms);
+  kill_node(1);
+  wait_for_scrub(0);
+  EXPECT_EQ(count_renamed_files(2, "/directory", 15), 15);
+  expect_only_leaks();
+}
+
+TEST_F(ScrubTest, RepairTakesADamagedBucketFromTheCache) {
+  start_cluster();
+  const InodeId id = create_directory_with_files("/directory", 5);
+  damage_record(read_directory_index(id).root.extents.at(0).value);
+  EXPECT_EQ(run_scrub(0, {.repairs = true}).repair_count, 1);
+  EXPECT_EQ(count_renamed_files(1, "/directory", 5), 0);
+  expect_only_leaks();
+}
+
+TEST_F(ScrubTest, RepairKeepsSubdirectoriesAndNeverUndercountsLinks) {
+  start_cluster();
+  const InodeId id = create_directory_with_files("/directory", 0);
+  const InodeId subdirectory = create_directory_with_files("/directory/subdirectory", 2);
+  const InodeId file = write_and_open("/kept", "data");
+  ASSERT_OK(get_node(0).link_file("/kept", "/directory/removed"));
+  ASSERT_OK(get_node(0).unlink_file("/directory/removed"));
+  remount_all_nodes();
+  damage_record(read_directory_index(id).root.extents.at(0).value);
+  run_scrub(0, {.repairs = true});
+  EXPECT_EQ(count_renamed_files(1, fmt::format("/directory/#{}", subdirectory.number), 2), 0);
+  ASSERT_OK(get_node(1).unlink_file(fmt::format("/directory/#{}", file.number)));
+  EXPECT_TRUE(has_content(get_node(2).read_file("/kept"), "data"));
+  expect_only_leaks();
+}
+
+TEST_P(SeededScrubTest, AddsChecksumsBesideWritesWithoutChangingTheContentVersion) {
+  start_cluster({.seed = GetParam(), .format = 1});
+  std::string model = generate_data(6 * kMiB, 1);
+  const InodeId changing = write_and_open("/changing", model);
+  const InodeId program = write_and_open("/program", model);
+  EXPECT_EQ(get_error_code(start_scrub(0)), EOPNOTSUPP);
+  enable_format_2();
+  const auto read_layout_hash = [&] {
+    return require_value(get_node(0).run_task(get_filesystem(0).read_content_version(program)))
+        .layout_hash;
+  };
+  ASSERT_OK(get_node(1).open_file("/changing"));
+  const uint64_t layout_hash = read_layout_hash();
+  EXPECT_EQ(run_scrub(2).unverified_size, 12 * kMiB);
+
+  ASSERT_OK(start_scrub(2, {.adds_checksums = true, .rate = 16 * kMiB}));
+  cluster_->advance_clock(1400ms);
+  for (uint64_t step = 0; read_state(2).phase == ScrubPhase::kRunning; ++step) {
+    const std::string data = generate_data(1 + generate_below(9000), step);
+    const uint64_t offset = generate_below(model.size() - data.size());
+    ASSERT_OK(get_node(1).write_data(changing, offset, data));
+    model.replace(offset, data.size(), data);
+  }
+  EXPECT_EQ(run_scrub(2).unverified_size, 0);
+  EXPECT_EQ(read_layout_hash(), layout_hash);
+  remount_all_nodes();
+  EXPECT_TRUE(has_content(get_node(0).read_file("/changing"), model));
+  flip_bit(find_data_offset(program, 5 * kMiB));
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/program")), kErrorCorrupt);
+}
+
+}  // namespace
+}  // namespace rollfs
