@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/upgrade_node_command.h"
 #include "monitor/text_format.h"
 #include "node/control/cluster_commands.h"
@@ -12,9 +14,12 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr Duration kProgressInterval = 500ms;
+
 struct UpgradeArguments {
   std::string mountpoint;
   std::optional<std::string> target;
+  std::optional<uint32_t> format;
   bool prints_json = false;
 };
 
@@ -37,14 +42,24 @@ void print_step(std::string_view name, const Json& step, std::string_view missin
   }
 }
 
+// Release 1.2.1 reports no format.
+std::string describe_disk_format(const Json& status) {
+  if (status.value("disk_format", 1) == 1) {
+    return "1 (no data checksums; `upgrade finalize --format 2` adds them, and forbids a rollback)";
+  }
+  const Json& percent = status.at("conversion_percent");
+  return percent.is_null() ? "2" : fmt::format("2 ({}% converted)", percent.get<int>());
+}
+
 Result<> run_status(const UpgradeArguments& arguments) {
   const Json status = TRY(call_daemon(arguments.mountpoint, {{"command", kUpgradeStatusCommand}}));
   if (arguments.prints_json) {
     fmt::print("{}\n", status.dump(2));
     return {};
   }
-  fmt::print("active protocol: {}{}\n\n", format_cell(status.at("protocol_version")),
+  fmt::print("active protocol: {}{}\n", format_cell(status.at("protocol_version")),
              status.at("is_changing_version") ? " (a change is in progress)" : "");
+  fmt::print("disk format: {}\n\n", describe_disk_format(status));
   constexpr std::string_view kRowFormat = "{:<6}{:<13}{:<10}{:<14}{}{}\n";
   fmt::print(kRowFormat, "ID", "STATE", "SOFTWARE", "PROTOCOLS", "NAME", "");
   for (const Json& node : status.at("nodes")) {
@@ -56,8 +71,40 @@ Result<> run_status(const UpgradeArguments& arguments) {
   }
   fmt::print("\n");
   print_step("finalize", status.at("finalize"), "a newer");
-  print_step("rollback", status.at("rollback"), "an older");
+  if (status.value("disk_format", 1) == 1) {
+    print_step("rollback", status.at("rollback"), "an older");
+  } else {
+    fmt::print("rollback: not possible with disk format 2\n");
+  }
   return {};
+}
+
+// The conversion continues without this process, and while its node rejoins or restarts.
+Result<> convert_volume(const std::string& mountpoint) {
+  TRY(call_daemon(mountpoint, {{"command", kEnableFormat2Command}}, kClusterCommandTimeout));
+  std::string last_description;
+  for (Duration absence{};; std::this_thread::sleep_for(kProgressInterval)) {
+    const Result<Json> status = call_daemon(mountpoint, {{"command", kUpgradeStatusCommand}});
+    absence = status ? 0s : absence + kProgressInterval;
+    if (absence > kClusterCommandTimeout) {
+      return add_context(status.error(), "cannot follow the conversion; run this again");
+    }
+    if (!status) {
+      continue;
+    }
+    if (const std::string description = describe_disk_format(*status);
+        description != std::exchange(last_description, description)) {
+      fmt::print("disk format: {}\n", description);
+      std::ignore = std::fflush(stdout);
+    }
+    if (status->at("conversion_percent").is_null()) {
+      for (const Json& protection : status->at("missing_protections")) {
+        fmt::print("missing protection: {}; run `{}`\n", format_cell(protection.at("name")),
+                   protection.at("remedy").get<std::string>());
+      }
+      return {};
+    }
+  }
 }
 
 Result<> run_version_change(std::string_view command, const UpgradeArguments& arguments) {
@@ -75,7 +122,7 @@ Result<> run_version_change(std::string_view command, const UpgradeArguments& ar
   } else {
     fmt::print("changed the protocol from {} to {}\n", previous, active);
   }
-  return {};
+  return arguments.format ? convert_volume(arguments.mountpoint) : Result<>();
 }
 
 void add_status_subcommand(CLI::App& parent, CommandAction& action) {
@@ -94,6 +141,13 @@ void add_version_change_options(CLI::App& command, CommandAction& action,
   command.add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
   command.add_option("--to", arguments->target, "Instead of the version that `status` names")
       ->type_name("MAJOR.MINOR");
+  if (control_command == kFinalizeCommand) {
+    command
+        .add_option(
+            "--format", arguments->format,
+            "Also convert the volume to this disk format, after which no rollback is possible")
+        ->check(CLI::IsMember({kNewestFormat}));
+  }
   command.footer(fmt::format("Example:\n  rollfs upgrade {} /mnt/farm", command.get_name()));
   command.callback([arguments, control_command, &action] {
     action = [=] { return run_version_change(control_command, *arguments); };

@@ -10,6 +10,7 @@
 #include "fs/policy/cache_budget.h"
 #include "fs/shared_memory/shared_memory_recovery.h"
 #include "fs/space/slot_adopter.h"
+#include "fs/system/record_converter.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -95,6 +96,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }
+
+  Task<Result<>> checkpoint_log() override {
+    if (!is_running_) {
+      return make_error(EBUSY, "its filesystem is starting or stopping");
+    }
+    return log_.checkpoint();
+  }
+
+  Task<Result<>> convert_records() override { return converter_.convert_records(); }
+  Task<Result<uint32_t>> read_conversion_percent() override { return converter_.read_percent(); }
 
   Task<Result<>> stop() override {
     is_running_ = false;
@@ -560,6 +571,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                               buckets_, directories_, times_,   sharing_,    scratch_,
                               orphans_, resolver_,    watcher_, pending_,    losses_};
   SharedMemoryRecovery shared_memory_{services_};
+  RecordConverter converter_{services_, system_files_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;

@@ -96,7 +96,17 @@ Task<Result<>> Incarnation::join() {
   if (dependencies_.options.restart || dependencies_.previous_key != 0) {
     filesystem_->start_grace_period();
   }
-  co_return co_await filesystem_->start();
+  co_return co_await start_filesystem();
+}
+
+Task<Result<>> Incarnation::start_filesystem() {
+  CO_TRY(co_await filesystem_->start());
+  if (!dependencies_.options.mount.is_snapshot) {  // Its writes would fill the memory.
+    conversion_.emplace(FormatConversion::Dependencies{dependencies_.environment.loop,
+                                                       dependencies_.superblock, *membership_,
+                                                       *disk_features_, *growth_, *filesystem_});
+  }
+  co_return {};
 }
 
 void Incarnation::create_upper_layers() {
@@ -132,9 +142,9 @@ void Incarnation::create_upper_layers() {
        .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); },
        .scratch_memory = dependencies_.options.scratch_memory},
       dependencies_.options.mount.filesystem);
-  growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, get_volume_disk(),
-                                             dependencies_.superblock, *messenger_, *membership_,
-                                             *locks_});
+  growth_.emplace(VolumeGrowth::Dependencies{
+      dependencies_.environment.loop, get_volume_disk(), dependencies_.superblock, *messenger_,
+      *membership_, *locks_, [this] { return filesystem_->checkpoint_log(); }});
 }
 
 void Incarnation::reset_inspection_handler() {
@@ -168,6 +178,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
 }
 
 Task<Result<>> Incarnation::leave() {
+  conversion_.reset();
   growth_.reset();
   co_await disk_.drain_cancelled_commands();  // Its writes must not outlast its lock.
   file_locks_->release_all();
@@ -245,7 +256,7 @@ Task<Result<>> Incarnation::continue_restored() {
   CO_TRY(co_await replay_log(dependencies_.environment, get_volume_disk(), dependencies_.superblock,
                              membership_->get_node_id().slot, LogScan::kTailWindow));
   locks_->resume_client();
-  co_return co_await filesystem_->start();
+  co_return co_await start_filesystem();
 }
 
 void Incarnation::record_failure(const Error& cause) {
@@ -275,6 +286,12 @@ void Incarnation::fill_status(NodeStatus& status) const {
   status.view = membership_->get_view();
   status.is_coordinator = status.view->coordinator == *status.id;
   status.is_changing_version = membership_->is_changing_version();
+  const Superblock& superblock = dependencies_.superblock;
+  status.disk_format = superblock.get_format();
+  status.has_unverified_data = superblock.has_unverified_data;
+  if (superblock.is_converting) {
+    status.conversion_percent = conversion_ ? conversion_->get_percent() : 0;
+  }
   status.remaining_lease = std::max(get_lease_expiry(), now) - now;
   status.locks = locks_->get_statistics();
   status.locks.messages_sent += file_locks_->get_message_count();

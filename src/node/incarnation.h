@@ -8,6 +8,7 @@
 #include "file_locks/file_lock_manager.h"
 #include "membership/membership.h"
 #include "node/admin/disk_features.h"
+#include "node/admin/format_conversion.h"
 #include "node/admin/volume_growth.h"
 #include "node/log_damage_detector.h"
 #include "node/node_options.h"
@@ -65,6 +66,9 @@ class Incarnation {
   Membership& get_membership() { return *membership_; }
   DiskFeatures& get_disk_features() { return *disk_features_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
+  FormatConversion& get_conversion() {
+    return *conversion_;
+  }  // While it serves, except a snapshot.
   bool has_damaged_log() {
     return log_damage_.has_damaged_log(get_volume_disk(), membership_->get_view());
   }
@@ -80,6 +84,7 @@ class Incarnation {
   [[nodiscard]] BlockDevice& get_volume_disk() const;
   void create_membership();
   void create_upper_layers();
+  Task<Result<>> start_filesystem();
   void apply_view(const std::shared_ptr<const View>& view);
   Task<Result<>> recover_slot(SlotIndex slot);
   Task<Result<>> prepare_version_change(ProtocolVersion target);
@@ -97,6 +102,7 @@ class Incarnation {
   std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
   std::optional<VolumeGrowth> growth_;
+  std::optional<FormatConversion> conversion_;
   LogDamageDetector log_damage_{dependencies_.environment.loop, dependencies_.superblock};
 };
 

@@ -130,6 +130,11 @@ class RejoiningNode final : public Node {
     co_return co_await run_in_incarnation(incarnation_->get_disk_features().advance_acls(stage));
   }
 
+  Task<Result<>> enable_format_2() override {
+    CO_TRY(check_is_writable());
+    co_return co_await run_in_incarnation(incarnation_->get_conversion().enable_format_2());
+  }
+
   Task<Result<>> refresh_disk_features() override {
     CO_TRY(check_is_serving());
     co_return co_await run_in_incarnation(refresh_and_check_flags());

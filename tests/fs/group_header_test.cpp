@@ -31,7 +31,8 @@ class GroupHeaderTest : public DamagedVolumeTest {
   void expect_new_file_to_spare_old_one() {
     ASSERT_OK(get_node(0).start());
     ASSERT_OK(get_node(0).write_file("/new", generate_data(4 * kMiB, 2)));
-    crash_and_restart_cluster();
+    ASSERT_OK(get_node(0).stop());
+    ASSERT_OK(get_node(0).start());
     EXPECT_TRUE(has_content(get_node(0).read_file("/old"), data_));
   }
 
@@ -69,6 +70,14 @@ TEST_F(GroupHeaderTest, EitherCopyOfTheHeaderRestoresTheOther) {
     }
   }
   EXPECT_EQ(probes_.get_count("fs.group_header_restored"), 2 * faults.size());
+}
+
+TEST_F(GroupHeaderTest, ReplayUpdatesARestoredHeader) {
+  flip_bit(get_header_offset() + 40);
+  ASSERT_OK(get_node(0).start());
+  ASSERT_OK(get_node(0).write_file("/new", data_));
+  crash_and_restart_cluster();
+  EXPECT_EQ(probes_.get_count("fs.group_header_restored"), 1);
 }
 
 TEST_F(GroupHeaderTest, FilesGetEveryRecordThatStatfsReportsButNoCopy) {

@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "membership/version_policy.h"
 #include "node/control/control_protocol.h"
+#include "node/control/format_status.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -62,12 +63,16 @@ Json encode_step(const View& view, std::optional<ProtocolVersion> target) {
 Task<Result<Json>> handle_upgrade_status(Node& node, ControlRequest /*request*/) {
   const NodeStatus status = node.get_status();
   const auto view = CO_TRY(get_member_view(status));
-  co_return Json{{"protocol_version", format_version(view->active_version)},
-                 {"view_epoch", view->epoch},
-                 {"is_changing_version", status.is_changing_version},
-                 {"nodes", encode_nodes(*view)},
-                 {"finalize", encode_step(*view, find_finalize_target(*view, kSupportedVersions))},
-                 {"rollback", encode_step(*view, find_rollback_target(*view, kSupportedVersions))}};
+  const std::optional<ProtocolVersion> rollback_target =
+      status.disk_format == 1 ? find_rollback_target(*view, kSupportedVersions) : std::nullopt;
+  Json output{{"protocol_version", format_version(view->active_version)},
+              {"view_epoch", view->epoch},
+              {"is_changing_version", status.is_changing_version},
+              {"nodes", encode_nodes(*view)},
+              {"finalize", encode_step(*view, find_finalize_target(*view, kSupportedVersions))},
+              {"rollback", encode_step(*view, rollback_target)}};
+  output.update(encode_format_status(status));
+  co_return output;
 }
 
 Result<ProtocolVersion> select_target(const View& view, VersionDirection direction,
@@ -105,6 +110,11 @@ Task<Result<Json>> handle_version_change(Node& node, VersionDirection direction,
   CO_TRY(std::move(result));
   co_return Json{{"previous_version", format_version(view->active_version)},
                  {"active_version", format_version(target)}};
+}
+
+Task<Result<Json>> handle_enable_format_2(Node& node, ControlRequest /*request*/) {
+  CO_TRY(co_await node.enable_format_2());
+  co_return Json();
 }
 
 Task<Result<Json>> handle_forget_node(Node& node, ControlRequest request) {
@@ -165,6 +175,7 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
                                                      VersionDirection::kFinalize));
   commands.emplace(kRollbackCommand, std::bind_front(handle_version_change, std::ref(node),
                                                      VersionDirection::kRollback));
+  commands.emplace(kEnableFormat2Command, std::bind_front(handle_enable_format_2, std::ref(node)));
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
   commands.emplace(kGrowCommand, std::bind_front(handle_grow, std::ref(node)));

@@ -12,12 +12,14 @@ inline constexpr std::string_view kUpgradeStatusCommand = "upgrade_status";
 // Both take an optional "target" version, and return "previous_version" and "active_version".
 inline constexpr std::string_view kFinalizeCommand = "upgrade_finalize";
 inline constexpr std::string_view kRollbackCommand = "upgrade_rollback";
+// Returns once every member writes disk format 2. The status shows the rest of the conversion.
+inline constexpr std::string_view kEnableFormat2Command = "enable_format_2";
 // Takes "node", the name of a registered node.
 inline constexpr std::string_view kForgetNodeCommand = "forget_node";
 // Takes "node", the name or the node_id of a member, and returns its "name" and "node_id".
 inline constexpr std::string_view kEvictNodeCommand = "evict_node";
 
-// For a client of the last four. The daemon ends a request sooner, unless it hangs.
+// For a client of the last five. The daemon ends a request sooner, unless it hangs.
 inline constexpr Duration kClusterCommandTimeout = 120s;
 
 // Returns the fields of GrowthResult. Takes as long as the disk does.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/control/format_status.h"
 #include "node/control/work_report.h"
 #include "rpc/protocol_version.h"
 
@@ -110,6 +111,7 @@ Json encode_status(const NodeStatus& status) {
                  {"cached_metadata_size", status.filesystem.cached_metadata_size},
                  {"cached_inode_count", status.filesystem.cached_inode_count},
                  {"commit_count", status.filesystem.commit_count}};
+  output.update(encode_format_status(status));
   output["counters"] = encode_work_counters();
   if (status.id && status.view) {
     add_view(output, *status.view, *status.id);
