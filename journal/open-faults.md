@@ -8,12 +8,11 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md), [`remote_chgrp_drops_set_gid`](bugs/remote_chgrp_drops_set_gid.md), [`new_directory_owner_gets_eperm`](bugs/new_directory_owner_gets_eperm.md), [`rejoin_keeps_old_directory_owner`](bugs/rejoin_keeps_old_directory_owner.md) |
-| **Failed in part:** a fix has made it rarer or narrower | [`acl_with_old_group_admits`](bugs/acl_with_old_group_admits.md), [`untraced_contended_renames`](bugs/untraced_contended_renames.md), [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
-| **Impossible** without a worse bug, by the kernel's source; nothing was built | [`close_blocks_on_paused_node`](bugs/close_blocks_on_paused_node.md), [`untraced_caller_ignores_sigkill`](bugs/untraced_caller_ignores_sigkill.md) |
+| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md) |
+| **Failed in part:** a fix has made it rarer or narrower | [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
 | **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md), [`new_owner_of_unopened_file_gets_eperm`](bugs/new_owner_of_unopened_file_gets_eperm.md), [`futex_waiter_not_restarted`](bugs/futex_waiter_not_restarted.md) |
-| **Not reached:** caused by the fix of a worse bug | [`untraced_bind_gives_estale`](bugs/untraced_bind_gives_estale.md), [`untraced_root_fchmod_estale`](bugs/untraced_root_fchmod_estale.md), [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md) |
+| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md) |
 
@@ -60,13 +59,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Failures and rejoins
 
-- Two chaos runs with seed 999 on `a0efc05` were ended at over 15,000 threads. Of those, 6,651 [scanned `/proc`](bugs/lapse_starts_scan_per_file.md), which is fixed.
-  Another 2,417 waited in `statx`, presumably since `SizeSynchronizer::run_refetch` abandons its job when it yields. Four nodes did not reproduce that.
-  During a lapse of the lease, each dirty mapped file also takes up to two blocked threads.
+- During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
-- Two killed daemons of intermediate builds never exited: a worker waited for a request to its own mount and kept `/dev/fuse` open, so the
-  connection was not aborted. Not reproduced on the present code.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
@@ -82,7 +77,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
-- A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced or has a tracer.
+- A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced, or uses io_uring or priority inheritance.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - SQLite once reported `file is not a database` on a resumed, evicted node with `writeback`. Not traced.
@@ -99,22 +94,20 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 - Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins, and a leaked secret cannot be
   replaced ([security](../docs/security.md#trust-model)).
-- With unknown credentials, user ID 0 [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link`, a touch and the sticky bit. Other users are
-  [refused despite theirs](bugs/untraced_capable_caller_refused.md). Only the primary group is known, and a remote `chown` of a file with an ACL can give [`ESTALE`](bugs/remote_chown_gives_estale.md).
-- `chown(path, -1, -1)` of an untraced or 32-bit caller [keeps the set-ID bits](bugs/chown_keeps_set_id.md). An untraced one [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear them.
-- On a node of an earlier release, a change of a name [can follow the `chmod`](bugs/directory_changes_after_chmod.md) that forbids it. On 1.2.1, an untraced one that depends on supplementary groups
-  [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd after one.
-- The checks of `link`, `truncate` and a touch [precede the inode lock](bugs/former_owner_in_user_namespace.md). Without root, the path walk of `getxattr` is
-  [unprotected](bugs/acl_removal_exposes_xattr.md) during the removal of an ACL. After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
+- Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
+- An untraced caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
+  Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
+- An untraced change of a name that depends on supplementary groups [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
+- After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts, and a holder with a [descriptor of 1.1.1](bugs/old_descriptor_escapes_barrier.md) if
   its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md), as after `mlockall`.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
-- After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup, except for an open regular file under protocol 1.2.
-  So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file that has lost its set-ID bit.
+- After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file, and if that node failed before its call returned.
+  It also does until the refresh after a rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit a write has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
-- In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md), `RENAME_NOREPLACE` can give a
+- In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md) if its caller does not run for 1 s between its lookups, `RENAME_NOREPLACE` can give a
   [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
 - The `link` of a name that keeps being replaced fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
@@ -128,8 +121,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
 - A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
-- If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too, and an untraced
-  `rename` can [succeed without an effect](bugs/untraced_contended_renames.md).
+- If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
 - `mkdir` and `symlink` rarely give `ESTALE` beside moves of directories, and one `rename` did [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
@@ -167,7 +159,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow untraced read into one, is lost.
-- Permissions: a node trusts a former group after a remote `chgrp`, or misses a new sticky bit. The removal of an ACL keeps the set-group-ID bit.
+- Permissions: the removal of an ACL keeps the set-group-ID bit.
 - Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append. A 32-bit `readdir` gives `EOVERFLOW`.
 - Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
 
@@ -264,8 +256,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
-- Three tests have failed on saturated CPUs, and are not traced: once each
-  `AttributeCoherenceTest.PermissionCheckSeesEachNewModeDuringASeriesOfFallocates` (an old mode) and `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
+- One test has failed once on saturated CPUs, and is not traced: `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of

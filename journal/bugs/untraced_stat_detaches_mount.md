@@ -14,3 +14,5 @@ has just found it under another name. A daemon without root also recognizes comm
 return a false success in the race if its caller is unknown or its source is cached.
 
 **Test:** `regressions/untraced_stat_detaches_mount.py`.
+
+**In 1.3.0:** A known rename also gets the substitute if the removed link had a timeout in the last 2 s. An unknown caller gets `EINTR` while the parent is locked.

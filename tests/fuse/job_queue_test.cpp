@@ -9,7 +9,7 @@ using enum WorkerJobKind;
 
 TEST(JobQueueTest, CallersShareAJobOnlyUntilItStarts) {
   JobQueue queue;
-  const WorkerCall call{{kFetchAttributes, 2}};
+  const WorkerCall call{{kRefreshAttributes, 2}};
   const std::shared_ptr<WorkerJob> first = queue.add_job(call);
   EXPECT_EQ(queue.add_job(call), first);
   EXPECT_EQ(queue.start_next_job(), first);
@@ -38,7 +38,7 @@ TEST(JobQueueTest, FullPoolDelaysOnlyItsOwnKind) {
     ASSERT_EQ(queue.start_next_job(), running);
   }
   const std::shared_ptr<WorkerJob> queued = queue.add_job({{kForceAttributes, 1000}});
-  const std::shared_ptr<WorkerJob> fetch = queue.add_job({{kFetchAttributes, 1000}});
+  const std::shared_ptr<WorkerJob> fetch = queue.add_job({{kRefreshAttributes, 1000}});
   EXPECT_EQ(queue.start_next_job(), fetch);
   EXPECT_EQ(queue.start_next_job(), nullptr);
   queue.finish_job(*running, {});

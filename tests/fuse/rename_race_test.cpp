@@ -89,6 +89,31 @@ TEST_F(RenameRaceTest, SourceWithACachedNameThatMovesToTheTargetIsAbsent) {
   }
 }
 
+// The kernel still has the file under the target, although that link was removed before the call.
+TEST_F(RenameRaceTest, CachedLinkThatMovesToAnotherFormerLinkIsAbsent) {
+  const InodeId id = create_remotely("source");
+  call_on_loop([&] {
+    filesystem_.get_file("source").attributes.link_count = 3;
+    filesystem_.get_root().entries.insert({{"target", id}, {"third", id}});
+  });
+  const FileDescriptor target = open_file("target", O_PATH);
+  call_on_loop([&] {
+    filesystem_.remove_file(kRootInode, "target");
+    filesystem_.get_root().stable_since = SystemClock().get_time() - 1h;
+  });
+  ASSERT_TRUE(wait_until([&] {
+    const uint64_t count = get_request_count(FUSE_LOOKUP);
+    for (size_t index = 0; index < 200; ++index) {
+      EXPECT_TRUE(has_name("source"));
+    }
+    return get_request_count(FUSE_LOOKUP) < count + 200;
+  }));
+  auto result = start_blocked_call("lookup", [&] { return rename_file("source", "target"); });
+  call_on_loop([&] { move_entry("source", "target"); });
+  unblock_calls();
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
 TEST_F(RenameRaceTest, ExchangeTakesEffectAlthoughBothAttemptsAreOvertaken) {
   create_remotely("left", "left");
   create_remotely("right", "right");

@@ -67,10 +67,7 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
       std::string path = std::filesystem::read_symlink(link, error);
-      // A descriptor of PageSplicer refers to the root of a detached mount.
-      if (process_id != ::getpid() || (path != "/" && path != "/ (deleted)")) {
-        uses[status.inode_number] = {.path = std::move(path), .size = status.size, .link = link};
-      }
+      uses[status.inode_number] = {.path = std::move(path), .size = status.size, .link = link};
     }
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {

@@ -107,10 +107,18 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     if (is_directory && (caller.is_revalidating || has_same_inode)) {
       co_return std::nullopt;  // A directory has one dentry, and a revalidation does not move it.
     }
+    // A rename can also hold a name that had a timeout when this request arrived.
+    const TimePoint share_expiry = get_pending_request(request).arrival_time +
+                                   ResolvedNames::kRetentionDuration - (2 * kMaxCacheTimeout);
+    const bool may_hold_file =
+        caller.is_renaming &&
+        !resolved_names_.list_other_names(thread_id, name, file.id, share_expiry).empty();
     // A substitute would detach the mounts on a dentry that has probably been valid throughout.
-    if (has_same_inode && !resolved_names_.is_outdated(name) &&
-        (!keeps_names || file.link_count > 1) &&
-        !(caller.is_renaming && resolved_names_.has_found_inode(thread_id, name, file.id))) {
+    if (has_same_inode && !resolved_names_.is_outdated(name) && !may_hold_file &&
+        (!keeps_names || file.link_count > 1)) {
+      if (keeps_names) {
+        co_return make_error(EINTR);  // Unlike ESTALE, this keeps the dentry.
+      }
       co_return std::nullopt;
     }
     resolved_names_.displace_name(name);

@@ -122,7 +122,6 @@ Result<WorkerResult> JobExecutor::execute_job(const WorkerCall& call,
     case WorkerJobKind::kReadCachedAttributes:
       TRY(open_target());
       break;
-    case WorkerJobKind::kFetchAttributes:
     case WorkerJobKind::kRefreshAttributes:
     case WorkerJobKind::kFetchPermissions:
     case WorkerJobKind::kFetchPushedPermissions:

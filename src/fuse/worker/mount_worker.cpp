@@ -98,9 +98,13 @@ void MountWorker::identify_request(Request& request) {
 }
 
 Task<> MountWorker::supervise_processes() {
-  while (true) {
+  constexpr Duration kMinCrashInterval = 1s;
+  for (TimePoint next_start_time;;) {
     co_await serve_process();
+    TimePoint start_time;
     if (!std::exchange(expects_termination_, false)) {
+      start_time = std::max(next_start_time, loop_.get_time());
+      next_start_time = start_time + kMinCrashInterval;
       count_probe("fuse.worker_restarted");
       log_warning("the worker (pid {}) has ended; a new one repeats its {} unfinished jobs",
                   process_->get_process_id(), executions_.size());
@@ -110,6 +114,7 @@ Task<> MountWorker::supervise_processes() {
     for (Execution& execution : std::views::values(executions_)) {
       execution = {execution.job};
     }
+    co_await sleep_until(start_time);
     while (!process_) {
       co_await sleep_for(loop_, kTaskCreationRetryDelay);
       if (!is_suspended_) {

@@ -12,10 +12,8 @@ namespace rollfs {
 enum class WorkerJobKind : uint8_t {
   // statx(AT_STATX_DONT_SYNC). Sends no request while another job has the inode open.
   kReadCachedAttributes,
-  // statx(AT_STATX_FORCE_SYNC), then the above. Its GETATTR must not wait for another node or for
-  // the lease. A fetch that lowers the size waits for the page READs beyond the new one.
-  kFetchAttributes,
-  // The same, with a GETATTR that may wait.
+  // statx(AT_STATX_FORCE_SYNC), then the above. If it lowers the size, it waits for the page READs
+  // beyond the new one.
   kRefreshAttributes,
   // utimensat(), whose SETATTR changes nothing, and whose reply the kernel never discards. Waits
   // for the kernel's lock on the inode, and holds it until the reply is stored.
