@@ -47,7 +47,8 @@ struct DiskSuperblock {
   Le64 blocks_per_group;
   Le64 device_identity;
   std::array<Le64, kSystemInodeCount> system_inodes;
-  std::array<std::byte, 296> reserved;
+  std::array<std::byte, 288> reserved;
+  Le64 generation;
 };
 static_assert(sizeof(DiskSuperblock) == 512);
 
@@ -247,7 +248,7 @@ std::vector<uint64_t> list_backup_offsets(uint32_t sector_size) {
   return offsets;
 }
 
-Bytes encode_superblock(const Superblock& superblock) {
+Bytes encode_superblock(const Superblock& superblock, uint64_t generation) {
   DiskSuperblock encoded{
       .magic = kMagic,
       .format_version = kFormatVersion,
@@ -271,6 +272,7 @@ Bytes encode_superblock(const Superblock& superblock) {
       .records_per_group = superblock.records_per_group,
       .blocks_per_group = superblock.blocks_per_group,
       .device_identity = superblock.device_identity,
+      .generation = generation,
   };
   std::ranges::copy(superblock.system_inodes, encoded.system_inodes.begin());
   encoded.checksum = compute_superblock_checksum(encoded);
@@ -278,6 +280,13 @@ Bytes encode_superblock(const Superblock& superblock) {
   append_packed(bytes, encoded);
   bytes.resize(kSuperblockSize);
   return bytes;
+}
+
+uint64_t decode_superblock_generation(ByteSpan bytes, VolumeId volume_id) {
+  const Result<Superblock> superblock = decode_superblock(bytes);
+  return superblock && superblock->volume_id == volume_id
+             ? ByteReader(bytes).read<DiskSuperblock>().generation.value()
+             : 0;
 }
 
 Result<Superblock> decode_superblock(ByteSpan bytes) {

@@ -112,7 +112,10 @@ Superblock plan_growth(Superblock superblock, uint64_t device_size);
 // Returns every offset at which a layout with this sector size can have its backup superblock.
 std::vector<uint64_t> list_backup_offsets(uint32_t sector_size);
 
-Bytes encode_superblock(const Superblock& superblock);
+// `generation` orders the writes of a superblock. It is 0 in format 1.
+Bytes encode_superblock(const Superblock& superblock, uint64_t generation = 0);
+// Returns 0 unless `bytes` is a superblock of the volume `volume_id`.
+uint64_t decode_superblock_generation(ByteSpan bytes, VolumeId volume_id);
 // The error distinguishes a foreign device (EMEDIUMTYPE), damage (kErrorCorrupt) and a newer
 // format (EPROTONOSUPPORT).
 Result<Superblock> decode_superblock(ByteSpan bytes);

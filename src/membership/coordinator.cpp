@@ -8,6 +8,7 @@
 #include "membership/stale_keys.h"
 #include "membership/version_policy.h"
 #include "membership/view_transition.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -97,8 +98,11 @@ Task<Result<>> Coordinator::process_changes() {
     guard = co_await admission_mutex_.lock();
   }
   std::vector<ReservationKey> keys;
+  bool is_copy_replaced = false;  // By a late write.
   if (!joins.empty() || context_.loop.get_time() >= next_audit_time_) {
     keys = CO_TRY(co_await audit_keys());
+    is_copy_replaced = has_feature(member_.get_view()->active_version, kQuarantineFeature) &&
+                       co_await context_.store.has_older_copy(member_.get_view()->epoch);
   }
   const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
   CO_TRY(co_await preempt_leaving_members(cluster));
@@ -122,7 +126,7 @@ Task<Result<>> Coordinator::process_changes() {
   update_recoveries(next, cluster);
   suspicion_.mark_suspects(next, context_.loop.get_time());
   const ClusterRequestExecutor::EditBatch edits = requests_.apply_edits(next);
-  if (!edits.empty() || has_changes(*view, next)) {
+  if (!edits.empty() || is_copy_replaced || has_changes(*view, next)) {
     assign_shards(*view, next);
     CO_TRY(co_await commit_view(std::move(next)));
   }

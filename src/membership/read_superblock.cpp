@@ -22,6 +22,18 @@ Task<Result<bool>> has_foreign_data(BlockDevice& disk) {
       content.find_first_not_of('\0', disk.get_sector_size()) != std::string_view::npos;
 }
 
+// The backup is written first, so it is only older than the primary after a late write to it.
+Task<Result<std::optional<Superblock>>> read_newer_backup(BlockDevice& disk,
+                                                          const Superblock& primary) {
+  const Result<Superblock> backup =
+      co_await read_superblock_copy(disk, primary.get_backup_offset().value_or(0));
+  if (!backup || *backup == primary) {
+    co_return std::nullopt;
+  }
+  const auto generations = CO_TRY(co_await read_superblock_generations(disk, primary));
+  co_return generations[1] > generations[0] ? std::optional(*backup) : std::nullopt;
+}
+
 Task<Result<Superblock>> find_backup(BlockDevice& disk, Error primary_error) {
   for (const uint64_t offset : list_backup_offsets(disk.get_sector_size())) {
     const Result<Superblock> backup = co_await read_superblock_copy(disk, offset);
@@ -54,10 +66,26 @@ Task<Result<Superblock>> read_superblock_copy(BlockDevice& disk, uint64_t offset
   co_return superblock;
 }
 
+Task<Result<std::array<uint64_t, 2>>> read_superblock_generations(BlockDevice& disk,
+                                                                  const Superblock& layout) {
+  const std::array<uint64_t, 2> offsets{0, layout.get_backup_offset().value_or(0)};
+  std::array<uint64_t, 2> generations{};
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const Result<Buffer> block = co_await disk.read(offsets.at(index), kSuperblockSize);
+    if (block) {
+      generations.at(index) = decode_superblock_generation(block->get_span(), layout.volume_id);
+    } else if (block.error().code != kErrorMedium) {
+      co_return Failure(block.error());
+    }
+  }
+  co_return generations;
+}
+
 Task<Result<IntactSuperblock>> read_intact_superblock(BlockDevice& disk) {
   const Result<Superblock> primary = co_await read_superblock_copy(disk, 0);
   if (primary) {
-    co_return IntactSuperblock{*primary};
+    const std::optional<Superblock> backup = CO_TRY(co_await read_newer_backup(disk, *primary));
+    co_return IntactSuperblock{backup.value_or(*primary)};
   }
   const Error& error = primary.error();
   if (error.code != kErrorCorrupt && error.code != EMEDIUMTYPE && error.code != kErrorMedium) {

@@ -67,6 +67,11 @@ Task<Result<bool>> ViewStore::has_intact_other_copy(uint64_t epoch) {
   co_return headers.size() == 2;
 }
 
+Task<bool> ViewStore::has_older_copy(uint64_t epoch) {
+  const Result<std::vector<ViewRecordHeader>> headers = co_await read_headers();
+  co_return headers && headers->back().epoch < epoch;
+}
+
 Task<Result<>> ViewStore::write_view(const View& view) {
   const uint64_t copy_count = has_feature(view.active_version, kQuarantineFeature) ? 2 : 1;
   for (uint64_t index = 0; index < copy_count; ++index) {

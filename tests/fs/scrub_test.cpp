@@ -89,7 +89,7 @@ class ScrubTest : public DamagedVolumeTest {
     require_value(cluster_->stop_all_nodes());
     Superblock superblock = cluster_->get_superblock();
     superblock.has_format_2 = superblock.is_converting = true;
-    get_disk().write_image(0, encode_superblock(superblock));
+    get_disk().write_image(0, encode_superblock(superblock, /*generation=*/99));
     require_value(cluster_->start_all_nodes());
   }
 

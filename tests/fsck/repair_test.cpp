@@ -79,6 +79,11 @@ TEST_F(RepairTest, ChangesNoMetadataOfCleanVolume) {
   const uint64_t size = superblock_.volume_size - offset;
   const Bytes image = disk_.read_image(offset, size);
   EXPECT_EQ(require_value(repair()).actions.size(), 0);
+  // The backup superblock changes only its generation.
+  const uint64_t backup_offset = superblock_.get_backup_offset().value();
+  EXPECT_EQ(decode_superblock(disk_.read_image(backup_offset, kSuperblockSize)), superblock_);
+  disk_.write_image(backup_offset,
+                    ByteSpan(image).subspan(backup_offset - offset, kSuperblockSize));
   EXPECT_TRUE(disk_.read_image(offset, size) == image);
 }
 
@@ -107,7 +112,8 @@ TEST_F(RepairTest, KeepsNodesOutUntilItEnds) {
   ASSERT_TRUE(cluster_.wait_until([&] { return has_started; }, 60s));
 
   EXPECT_EQ(get_error_code(node_.start()), kErrorCorrupt);
-  disk_.write_image(0, encode_superblock(superblock_));  // As if the node had read it unmarked.
+  // As if the node had read it unmarked.
+  disk_.write_image(0, encode_superblock(superblock_, /*generation=*/99));
   const Result<> mount = node_.start();
   EXPECT_TRUE(result.has_value()) << "the node did not wait for the repair";
   EXPECT_OK(mount);
@@ -117,7 +123,7 @@ TEST_F(RepairTest, KeepsNodesOutUntilItEnds) {
 TEST_F(RepairTest, UnfinishedRepairPreventsMounting) {
   Superblock marked = superblock_;
   marked.is_under_repair = true;
-  disk_.write_image(0, encode_superblock(marked));
+  disk_.write_image(0, encode_superblock(marked, /*generation=*/99));
   const Result<> mount = node_.start();
   ASSERT_FALSE(mount);
   EXPECT_THAT(mount.error().to_string(), HasSubstr("fsck --repair"));
@@ -326,7 +332,7 @@ TEST_F(RepairTest, RestoresSuperblockAndViewRecord) {
 TEST_F(RepairTest, WritesNothingIfSuperblocksContradictOrVolumeWasReplaced) {
   Superblock wrong = superblock_;
   wrong.name_hash_key = {};
-  disk_.write_image(0, encode_superblock(wrong));
+  disk_.write_image(0, encode_superblock(wrong, /*generation=*/99));
   uint64_t digest = disk_.compute_digest();
   EXPECT_EQ(get_error_code(repair()), kErrorCorrupt);
   EXPECT_EQ(disk_.compute_digest(), digest);

@@ -43,7 +43,8 @@ class UnwrittenExtentTest : public testing::Test {
 };
 
 TEST_F(UnwrittenExtentTest, MissingFeatureFlagIsFoundAndRestored) {
-  cluster_.get_disk().write_image(0, encode_superblock(cluster_.get_superblock()));
+  cluster_.get_disk().write_image(0,
+                                  encode_superblock(cluster_.get_superblock(), /*generation=*/99));
   EXPECT_THAT(list_problems(), testing::HasSubstr("lacks that feature"));
   repair_and_compare();
 }
@@ -51,7 +52,7 @@ TEST_F(UnwrittenExtentTest, MissingFeatureFlagIsFoundAndRestored) {
 TEST_F(UnwrittenExtentTest, IsNotWrittenInPlaceWhileBlocksMayHaveTwoOwners) {
   Superblock superblock = cluster_.get_superblock();
   superblock.has_unwritten_extents = superblock.has_shared_blocks = true;
-  cluster_.get_disk().write_image(0, encode_superblock(superblock));
+  cluster_.get_disk().write_image(0, encode_superblock(superblock, /*generation=*/99));
   const Extent extent = editor_.read_inode(file_.number).root.extents.back();
   ASSERT_TRUE(extent.is_unwritten);
   SimulatedNode& node = cluster_.get_node(0);

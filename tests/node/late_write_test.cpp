@@ -255,6 +255,34 @@ TEST_P(LateWriteTest, ViewOfADeposedCoordinatorHidesNoLaterView) {
   }
 }
 
+TEST_P(LateWriteTest, CoordinatorRewritesAViewThatALateWriteHasReplaced) {
+  hold_write(kCoordinator, PathFailure::kFailover, is_view);
+  ASSERT_OK(get_node(kWriter).stop());
+  restart_node(kWriter);
+  ASSERT_GT(disk.release_writes(), 0);
+  cluster.advance_clock(Timeouts().silence + 1s);
+  for (const size_t copy_index : {0, 1}) {
+    const uint64_t offset = superblock.get_view_offset(copy_index);
+    EXPECT_EQ(decode_view_record_header(disk.read_image(offset, 512), superblock, offset)->epoch,
+              get_node(kCoordinator).get_status().view->epoch);
+  }
+}
+
+TEST_P(LateWriteTest, RepeatedSuperblockUndoesNoLaterGrowth) {
+  SimulatedNode& node = get_node(kWriter);
+  hold_write(kWriter, PathFailure::kFailover,
+             [](uint64_t offset, ByteSpan /*data*/) { return offset == 0; });
+  for (const uint64_t size : {2 * kGiB, 3 * kGiB}) {
+    disk.grow_disk(size);
+    cluster.advance_clock(1s);
+    ASSERT_OK(node.run_task(node.get_daemon().grow_volume()));
+  }
+  const uint64_t block_count = node.get_space_usage().value().total_blocks;
+  expect_file_content("0");
+  restart_node(kWriter);
+  EXPECT_EQ(node.get_space_usage().value().total_blocks, block_count);
+}
+
 TEST_P(LateWriteTest, CopyOfADeposedCoordinatorUndoesNoLaterChange) {
   lose_inode_write();
   hold_write(kCoordinator, PathFailure::kDiskLoss, select_inode());

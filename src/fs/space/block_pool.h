@@ -56,7 +56,7 @@ class BlockPool {
       : superblock_(volume.superblock),
         log_(volume.log),
         table_(table),
-        withheld_blocks_(volume.get_loop()) {}
+        withheld_blocks_(volume.get_loop(), volume.superblock) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
