@@ -22,9 +22,6 @@ inline constexpr auto kLastEnumerator<ProcessClassification> = ProcessClassifica
 namespace {
 
 constexpr SnapshotSection kUnscannedSection{"fuse.lost_lock_suspects"};
-// The values of RecordedEntry::inode for a process.
-constexpr uint32_t kDeniedList = 0;
-constexpr uint32_t kUnscannedList = 1;
 
 // Reading the mappings of a process can wait for its mmap(), and that for a page READ. So the READ
 // fails after this time, and the kernel repeats it.
@@ -154,7 +151,7 @@ Task<Result<>> LostLockBarrier::signal_mapping_processes(std::set<RecordNumber> 
 
 void LostLockBarrier::add_unscanned_process(pid_t process_id) {
   if (process_id != ::getpid() && unscanned_processes_.insert(process_id).second) {
-    table_.get_record().set_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
+    table_.get_record().set_entry(EntryKind::kUnscannedProcess, 0, process_id);
   }
 }
 
@@ -207,7 +204,7 @@ Task<> LostLockBarrier::scan_process(pid_t process_id) {
   apply_process_events();  // A child from before the scan can have files that its parent has not.
   running_scans_.erase(process_id);
   unscanned_processes_.erase(process_id);
-  table_.get_record().erase_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
+  table_.get_record().erase_entry(EntryKind::kUnscannedProcess, 0, process_id);
   scan_finished_.notify_all();
   std::set<RecordNumber> faulted_files = faulted_files_;
   if (unscanned_processes_.empty()) {
@@ -224,7 +221,7 @@ void LostLockBarrier::deny_process_tree(pid_t process_id) {
     const pid_t id = stack.back();
     stack.pop_back();
     if (denied_processes_.insert(id).second) {
-      table_.get_record().set_entry(EntryKind::kBarredProcess, kDeniedList, id);
+      table_.get_record().set_entry(EntryKind::kDeniedProcess, 0, id);
       log_warning("process {} may no longer change the volume: its node lost a file lock", id);
     }
     if (!processes_.watch_process(id)) {
@@ -288,7 +285,7 @@ void LostLockBarrier::apply_process_events() {
   for (const pid_t process_id : exited_ids) {
     denied_processes_.erase(process_id);
     unwatched_processes_.erase(process_id);
-    table_.get_record().erase_entry(EntryKind::kBarredProcess, kDeniedList, process_id);
+    table_.get_record().erase_entry(EntryKind::kDeniedProcess, 0, process_id);
   }
 }
 
@@ -341,10 +338,10 @@ void LostLockBarrier::publish_state() {
     record.set_entry(EntryKind::kLostLock, inode, file_handle);
   }
   for (const pid_t process_id : denied_processes_) {
-    record.set_entry(EntryKind::kBarredProcess, kDeniedList, process_id);
+    record.set_entry(EntryKind::kDeniedProcess, 0, process_id);
   }
   for (const pid_t process_id : unscanned_processes_) {
-    record.set_entry(EntryKind::kBarredProcess, kUnscannedList, process_id);
+    record.set_entry(EntryKind::kUnscannedProcess, 0, process_id);
   }
 }
 
@@ -353,9 +350,11 @@ void LostLockBarrier::recover_state() {
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostLock)) {
     descriptions_.emplace(entry.inode, entry.key);
   }
-  for (const RecordedEntry& entry : record.list_entries(EntryKind::kBarredProcess)) {
-    (entry.inode == kDeniedList ? denied_processes_ : unscanned_processes_)
-        .insert(static_cast<pid_t>(entry.key));
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kDeniedProcess)) {
+    denied_processes_.insert(static_cast<pid_t>(entry.key));
+  }
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnscannedProcess)) {
+    unscanned_processes_.insert(static_cast<pid_t>(entry.key));
   }
   resume_classification();
 }

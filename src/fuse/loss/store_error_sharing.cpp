@@ -1,8 +1,11 @@
 // The part of StoreErrors that tells other nodes of a loss, and learns what they did to the file.
+#include <random>
+
 #include "base/log.h"
 #include "fs/volume.h"
 #include "fuse/loss/store_errors.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -14,13 +17,54 @@ constexpr size_t kMaxConcurrentCallCount = 64;
 void StoreErrors::detach_filesystem() {
   filesystem_calls_.cancel_all();
   filesystem_ = nullptr;
+  const TimePoint now = loop_.get_time();
+  failure_time_ = to_timestamp(loop_.get_wall_time() - (now - std::min(now, lease_expiry_)));
+  for (auto& [id, time] : unshared_losses_) {
+    time = time.value_or(failure_time_);
+  }
+}
+
+Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
+  while (mount_tag_ == 0) {
+    mount_tag_ = std::random_device()();
+    table_.get_record().set_entry(EntryKind::kMountTag, 0, 0, mount_tag_);
+  }
+  if (pending_withdrawals_.contains(id)) {  // Else the old intent would count as a loss.
+    CO_TRY(co_await run_withdrawal(id));
+  }
+  co_return co_await filesystem_->record_write_intent(id, mount_tag_);
+}
+
+void StoreErrors::withdraw_write_intent(InodeId id) {
+  if (mount_tag_ != 0 && pending_withdrawals_.insert(id).second && filesystem_ != nullptr) {
+    start_call(run_withdrawal(id));
+  }
+}
+
+Task<Result<>> StoreErrors::run_withdrawal(InodeId id) {
+  if (check_publication(id)) {
+    std::ignore = co_await filesystem_->withdraw_write_intent(id, mount_tag_);
+  }
+  pending_withdrawals_.erase(id);
+  co_return {};
+}
+
+void StoreErrors::start_sharing(InodeId id, std::optional<Timestamp> failure_time) {
+  shared_losses_.erase(id);
+  publish_unreported_loss(id);
+  if (unshared_losses_.emplace(id, failure_time).second && filesystem_ != nullptr) {
+    start_call(share_loss(id, failure_time));
+  }
 }
 
 Task<> StoreErrors::share_losses() {
   std::vector<Task<Result<>>> calls;
-  calls.reserve(unshared_losses_.size());
+  calls.reserve(unshared_losses_.size() + pending_withdrawals_.size());
   for (const auto& [id, time] : unshared_losses_) {
     calls.push_back(share_loss(id, time));
+  }
+  for (const InodeId id : pending_withdrawals_) {
+    calls.push_back(run_withdrawal(id));
   }
   filesystem_calls_.spawn_inline(run_calls(std::move(calls)));
   co_await filesystem_calls_.join();
@@ -43,8 +87,12 @@ Task<> StoreErrors::run_calls(std::vector<Task<Result<>>> calls) {
   std::ignore = co_await run_all(loop_, std::move(calls), kMaxConcurrentCallCount);
 }
 
-Task<Result<>> StoreErrors::share_loss(InodeId id, WallTime time) {
-  const Result<> result = co_await filesystem_->record_data_loss(id, to_timestamp(time));
+void StoreErrors::start_call(Task<Result<>> call) {
+  filesystem_calls_.spawn_inline(then(std::move(call), [](const Result<>&) { return Task<>(); }));
+}
+
+Task<Result<>> StoreErrors::share_loss(InodeId id, std::optional<Timestamp> failure_time) {
+  const Result<> result = co_await filesystem_->record_data_loss(id, failure_time);
   if (!result && result.error().code != ESTALE) {
     log_warning("cannot record the loss of data in inode {}: {}", id.number,
                 result.error().to_string());

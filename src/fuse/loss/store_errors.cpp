@@ -16,11 +16,6 @@ constexpr uint64_t kSharedFlag = 1U << 30U;
 // Stands for a call without a descriptor. Serial numbers have 31 bits.
 constexpr uint32_t kNoHandle = UINT32_MAX;
 
-WallTime get_loss_time(const EventLoop& loop, TimePoint lease_expiry) {
-  const TimePoint now = loop.get_time();
-  return loop.get_wall_time() - (now - std::min(now, lease_expiry));
-}
-
 }  // namespace
 
 void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
@@ -33,6 +28,16 @@ void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
   record_loss(id, inode, {error.code == ENOSPC ? ENOSPC : EIO, /*includes_data=*/true});
 }
 
+void StoreErrors::record_failed_stores(KernelInodeId inode, const Error& error) {
+  record_possible_loss(table_.get_inode(inode).id);
+  record_lost_stores(inode, error);
+}
+
+void StoreErrors::record_possible_loss(InodeId id) {
+  add_unreported_loss(id, {EIO, /*includes_data=*/true});
+  start_sharing(id, std::nullopt);
+}
+
 void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss) {
   if (inode != 0) {
     if (loss.includes_data) {
@@ -43,11 +48,10 @@ void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss lo
     publish_loss(inode);
   }
   if (inode == table_.find_inode(id)) {  // Else the file is freed.
-    if (loss.includes_data) {
-      shared_losses_.erase(id);
-      unshared_losses_[id] = get_loss_time(loop_, lease_expiry_);
-    }
     add_unreported_loss(id, loss);
+    if (loss.includes_data) {
+      start_sharing(id, failure_time_);
+    }
   }
 }
 
@@ -138,6 +142,7 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   if (const auto loss = unreported_losses_.find(table_.get_inode(inode).id);
       loss != unreported_losses_.end()) {
     result = make_error(loss->second.error_code);
+    start_call(prepare_report(inode));  // The loss can be newer than the FSYNC.
     clear_unreported_loss(table_.get_inode(inode).id, inode);
   }
   return result;
@@ -220,6 +225,10 @@ void StoreErrors::publish_state() {
 
 void StoreErrors::recover_state() {
   RecoveryRecord& record = table_.get_record();
+  detach_filesystem();
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kMountTag)) {
+    mount_tag_ = entry.value;
+  }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostChange)) {
     losses_[entry.inode] = {.error_code = static_cast<int>(entry.value >> 32U),
                             .handle_limit = static_cast<uint32_t>(entry.value)};
@@ -235,7 +244,7 @@ void StoreErrors::recover_state() {
     if ((entry.value & kSharedFlag) != 0) {
       shared_losses_.insert(id);
     } else if ((entry.value & kIncludesDataFlag) != 0) {
-      unshared_losses_[id] = get_loss_time(loop_, lease_expiry_);
+      unshared_losses_[id] = failure_time_;
     }
     unreported_losses_[id] = {.error_code = static_cast<int>(entry.value & (kSharedFlag - 1)),
                               .includes_data = (entry.value & kIncludesDataFlag) != 0};

@@ -37,11 +37,23 @@ class StoreErrors {
   // Precedes the execution of an FSYNC. Removes the record in the inode.
   Task<Result<>> prepare_report(KernelInodeId inode);
 
+  // Returns when the inodes show the losses that were recorded so far.
+  Task<> join() { return filesystem_calls_.join(); }
+  [[nodiscard]] bool is_idle() const { return filesystem_calls_.get_task_count() == 0; }
+
+  // Precedes each writable page of the pinned file.
+  Task<Result<>> record_write_intent(InodeId id);
+  // Call it when the pages that an earlier incarnation has served are dropped.
+  void withdraw_write_intent(InodeId id);
+
+  // The write of the stores has failed.
+  void record_failed_stores(KernelInodeId inode, const Error& error);
+  // They were made under an earlier incarnation.
   void record_lost_stores(KernelInodeId inode, const Error& error);
   // Records the loss of acknowledged writes, which is reported like one of stores.
   void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
   // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
-  void record_possible_loss(InodeId id) { add_unreported_loss(id, {EIO, true}); }
+  void record_possible_loss(InodeId id);
   // Records the loss of a change that only fsync reports.
   void record_lost_change(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, false}); }
   // Call it when the kernel has forgotten `inode`. An unreported loss stays.
@@ -103,20 +115,26 @@ class StoreErrors {
   void publish_loss(KernelInodeId inode);
   // Returns false if `handle` has already got the error of `inode`.
   bool notify_handle(KernelInodeId inode, uint32_t handle);
-  Task<Result<>> share_loss(InodeId id, WallTime time);
+  // `failure_time` has no value for a loss of the present incarnation.
+  void start_sharing(InodeId id, std::optional<Timestamp> failure_time);
+  Task<Result<>> share_loss(InodeId id, std::optional<Timestamp> failure_time);
+  Task<Result<>> run_withdrawal(InodeId id);
+  void start_call(Task<Result<>> call);
   Task<> run_calls(std::vector<Task<Result<>>> calls);
 
   EventLoop& loop_;
   InodeTable& table_;
   Filesystem* filesystem_ = nullptr;
   TimePoint lease_expiry_ = TimePoint::max();
+  Timestamp failure_time_;  // The end of the lease of the previous incarnation.
+  uint32_t mount_tag_ = 0;  // 0 until the first write intent. A live upgrade passes on none.
+  std::set<InodeId> pending_withdrawals_;
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
   std::set<KernelInodeId> signaled_inodes_;              // The same.
   std::map<InodeId, UnreportedLoss> unreported_losses_;  // At most one for each inode number.
-  // These two have disjoint subsets of its keys. Only another node can have modified the file after
-  // the time of a loss.
-  std::map<InodeId, WallTime> unshared_losses_;
+  // These two have disjoint subsets of its keys. The first has the argument of start_sharing().
+  std::map<InodeId, std::optional<Timestamp>> unshared_losses_;
   std::set<InodeId> shared_losses_;
   LostStoreSignaler signaler_;
   TaskScope filesystem_calls_{loop_};

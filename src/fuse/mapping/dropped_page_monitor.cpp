@@ -206,4 +206,25 @@ Task<> DroppedPageMonitor::scan_processes(KernelInodeId inode, InodeId id, ReadC
   scans_.erase(inode);
 }
 
+void DroppedPageMonitor::save_state(SnapshotWriter& writer) const {
+  writer.write_count(files_.size());
+  for (const auto& [inode, file] : files_) {
+    writer.write(inode, file.has_write_back, file.has_dropped_page, file.has_unwatched_page);
+    writer.write_count(file.processes.size());
+    for (const auto& [process_id, counter] : file.processes) {
+      writer.write(process_id, counter->load());
+    }
+  }
+}
+
+void DroppedPageMonitor::restore_state(SnapshotReader& reader) {
+  for (size_t count = reader.read_count(); count > 0; --count) {
+    File& file = files_[reader.read<KernelInodeId>()];
+    reader.read_into(file.has_write_back, file.has_dropped_page, file.has_unwatched_page);
+    for (const auto& [process_id, counter] : reader.read<std::map<pid_t, uint64_t>>()) {
+      file.processes[process_id] = std::make_shared<std::atomic<uint64_t>>(counter);
+    }
+  }
+}
+
 }  // namespace rollfs

@@ -44,9 +44,12 @@ class DroppedPageMonitor {
   // True while the processes that map `inode` are searched for direct reads.
   [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode); }
   [[nodiscard]] bool is_idle() const { return scans_.empty(); }
-  [[nodiscard]] bool has_scans() const { return !scans_.empty(); }
   // Returns when the scans for the pages that were dropped so far have ended.
   Task<> wait_for_scans(KernelInodeId inode);
+
+  // The monitor is idle.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   // By process, its `read_bytes` just after its first page READ. A worker sets it.

@@ -7,6 +7,7 @@
 namespace rollfs {
 namespace {
 
+constexpr SnapshotSection kWatchedPageSection{"fuse.watched_pages"};
 constexpr size_t kMaxSafeThreadCount = 65536;
 
 bool is_direct_read(const Request& request) {
@@ -86,6 +87,30 @@ void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
       dropped_pages_.record_unwatched_page(inode);
     }
   }
+}
+
+void MappedReadWriter::save_state(SnapshotWriter& writer) const {
+  if (!mapped_files_.empty() || watcher_.has_pages()) {
+    writer.write_section(kWatchedPageSection, [&] {
+      writer.write(mapped_files_);
+      dropped_pages_.save_state(writer);
+      watcher_.save_state(writer);
+    });
+  }
+}
+
+void MappedReadWriter::restore_state(SnapshotReader& reader, const InodeBitmap& inodes_with_pages) {
+  if (!reader.has_section(kWatchedPageSection)) {
+    import_files(inodes_with_pages);
+  }
+  reader.read_section(kWatchedPageSection, [&] {
+    reader.read_into(mapped_files_);
+    for (const auto& [number, inode] : mapped_files_) {
+      reader.require(inode < table_.get_id_limit(), "a mapped inode is unknown");
+    }
+    dropped_pages_.restore_state(reader);
+    watcher_.restore_state(reader);
+  });
 }
 
 bool MappedReadWriter::may_lose_data(const Request& request) const {

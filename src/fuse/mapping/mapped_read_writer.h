@@ -40,10 +40,13 @@ class MappedReadWriter {
   // Call when `request` is answered.
   void record_reply(const Request& request);
 
-  // Handover format 1 has no field for the files that had a write-back, so they are passed in
+  // Release 1.2.1 and a restarted daemon find the files that had a write-back in
   // `inodes_with_pages`. That includes those whose pages were dropped under a waiting READ.
   void export_files(InodeBitmap& inodes_with_pages) const;
   void import_files(const InodeBitmap& inodes_with_pages);
+  // These include PageWatcher and DroppedPageMonitor.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader, const InodeBitmap& inodes_with_pages);
 
   // True if write_data() must precede the reply to `request`.
   [[nodiscard]] bool may_lose_data(const Request& request) const;

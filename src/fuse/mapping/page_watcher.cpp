@@ -217,9 +217,13 @@ Task<> PageWatcher::release_all_files() {
   // A scan can wait for a thread whose request does not start during a drain.
   const TimePoint deadline = services_.loop.get_time() + kScanTimeout;
   for (const bool had_pages = has_pages();
-       had_pages && services_.monitor.has_scans() && services_.loop.get_time() < deadline;) {
+       had_pages && !services_.monitor.is_idle() && services_.loop.get_time() < deadline;) {
     co_await sleep_for(services_.loop, 1ms);
   }
+  co_await finish_tasks();
+}
+
+Task<> PageWatcher::finish_tasks() {
   co_await merges_.join();
   co_await tasks_.join();
   erase_empty_files();
@@ -232,7 +236,8 @@ Task<> PageWatcher::release_all_files() {
 }
 
 bool PageWatcher::is_idle() const {
-  return files_.empty() && services_.monitor.is_idle() && tasks_.get_task_count() == 0 &&
+  return (can_pass_pages_ ? merges_.get_task_count() == 0 : files_.empty()) &&
+         services_.monitor.is_idle() && tasks_.get_task_count() == 0 &&
          (services_.splicer == nullptr || !services_.splicer->has_descriptors());
 }
 

@@ -56,9 +56,18 @@ class PageWatcher {
   void record_page_read(const Request& request);
   // Call it when `inode` has no writable mapping left.
   void release_file(KernelInodeId inode);
-  // Merges the changes and drops all references. Repeat it until is_idle().
+  // Merges the changes and drops all references.
   Task<> release_all_files();
+
+  // False if the successor has no restore_state(). The pages are then released before a handover.
+  void set_can_pass_pages(bool can_pass_pages) { can_pass_pages_ = can_pass_pages; }
+  // Repeat it until is_idle().
+  Task<> prepare_handover();
   [[nodiscard]] bool is_idle() const;
+  // While it is suspended, no poll starts a merge.
+  void set_suspended(bool is_suspended);
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   using PageNumber = uint64_t;  // Increases with each watched page.
@@ -109,6 +118,7 @@ class PageWatcher {
   Task<> watch_write_backs();
   void add_pages(const Request& request, std::optional<PageReference>& reference);
   void release_pages(KernelInodeId inode, const std::function<bool(const Page&)>& predicate);
+  Task<> finish_tasks();
   void erase_empty_files();
   Task<> poll_pages();
   Task<> finish_close_after_merge(Request request);
@@ -137,6 +147,7 @@ class PageWatcher {
   std::map<KernelInodeId, File> files_;
   PageNumber last_number_ = 0;
   uint64_t tick_ = 0;  // Counts the seconds without a stalled READ.
+  bool can_pass_pages_ = false;
   WaitQueue page_added_;
   WaitQueue merge_finished_;
   TaskScope merges_{services_.loop};

@@ -186,7 +186,7 @@ Task<> PageWriter::write_batches(KernelInodeId inode) {
     queue.running_batch = queue.last_batch;
     if (const Result<> result = co_await write_pages(inode, pages); !result) {
       queue.may_withhold_reply = false;
-      errors_.record_lost_stores(inode, result.error());
+      errors_.record_failed_stores(inode, result.error());
       co_await pages_.invalidate_pages(inode);  // They still show the lost stores.
     }
     finish_batch(inode, queue, queue.running_batch);

@@ -4,8 +4,37 @@
 #include "base/probe.h"
 
 namespace rollfs {
+namespace {
+
+constexpr SnapshotSection kVersionSection{"fuse.program_versions", SectionKind::kCritical};
+
+}  // namespace
 
 Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId inode) {
+  if (!CO_TRY(co_await is_unchanged(filesystem, inode))) {
+    count_probe("fuse.overwritten_program_refused");
+    co_return make_error(EIO, "another node has changed the file of a running program");
+  }
+  co_return {};
+}
+
+Task<Result<bool>> ProgramGuard::is_unchanged(Filesystem& filesystem, KernelInodeId inode) {
+  const std::optional<uint32_t> version =
+      CO_TRY(co_await filesystem.read_data_version(table_.get_inode(inode).id));
+  if (!version || programs_.contains(inode)) {
+    co_return co_await has_same_layout(filesystem, inode);
+  }
+  if (!is_running(inode)) {
+    co_return true;
+  }
+  const auto [first_version, is_new] = data_versions_.emplace(inode, *version);
+  if (is_new) {
+    table_.get_record().set_entry(EntryKind::kProgramVersion, inode, 0, *version);
+  }
+  co_return first_version->second == *version;
+}
+
+Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelInodeId inode) {
   if (!programs_.contains(inode)) {
     // A seek allocates the blocks of cached data, whose later write-back would change the layout.
     std::ignore = co_await filesystem.seek(table_.get_inode(inode).id, 0, SeekTarget::kData);
@@ -31,24 +60,23 @@ Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId
     }
   }
   if (!is_running(inode)) {
-    co_return {};
+    co_return true;
   }
   const auto [position, is_new] = programs_.try_emplace(inode, current);
   Program& program = position->second;
   if (program.layout_hash != current.layout_hash ||
       program.head_checksum != current.head_checksum) {
-    count_probe("fuse.overwritten_program_refused");
-    co_return make_error(EIO, "another node has changed the file of a running program");
+    co_return false;
   }
   if (std::exchange(program, current) != current || is_new) {
     publish_program(inode, current);
   }
-  co_return {};
+  co_return true;
 }
 
 void ProgramGuard::handle_count_change(KernelInodeId inode) {
-  if (programs_.contains(inode) && !is_running(inode)) {
-    programs_.erase(inode);
+  if (!is_running(inode) && data_versions_.erase(inode) + programs_.erase(inode) > 0) {
+    table_.get_record().erase_entries(EntryKind::kProgramVersion, inode);
     table_.get_record().erase_entries(EntryKind::kRunningProgram, inode);
   }
 }
@@ -58,9 +86,13 @@ void ProgramGuard::save_state(SnapshotWriter& writer) const {
   for (const auto& [inode, program] : programs_) {
     writer.write(inode, program.layout_hash, program.head_checksum, program.time_hash);
   }
+  if (!data_versions_.empty()) {
+    writer.write_section(kVersionSection, [&] { writer.write(data_versions_); });
+  }
 }
 
 void ProgramGuard::restore_state(SnapshotReader& reader) {
+  reader.read_section(kVersionSection, [&] { reader.read_into(data_versions_); });
   for (size_t count = reader.read_count(); count > 0; --count) {
     Program& program = programs_[reader.read<KernelInodeId>()];
     reader.read_into(program.layout_hash, program.head_checksum, program.time_hash);
@@ -74,20 +106,23 @@ void ProgramGuard::publish_program(KernelInodeId inode, const Program& program) 
 }
 
 void ProgramGuard::publish_state() {
+  for (const auto& [inode, version] : data_versions_) {
+    table_.get_record().set_entry(EntryKind::kProgramVersion, inode, 0, version);
+  }
   for (const auto& [inode, program] : programs_) {
     publish_program(inode, program);
   }
 }
 
 void ProgramGuard::recover_state() {
+  for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kProgramVersion)) {
+    data_versions_[entry.inode] = entry.value;
+    handle_count_change(entry.inode);
+  }
   for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kRunningProgram)) {
-    if (is_running(entry.inode)) {
-      programs_[entry.inode] = {static_cast<uint32_t>(entry.key >> 32U),
-                                static_cast<uint32_t>(entry.key),
-                                static_cast<uint32_t>(entry.value)};
-    } else {
-      table_.get_record().erase_entries(EntryKind::kRunningProgram, entry.inode);
-    }
+    programs_[entry.inode] = {static_cast<uint32_t>(entry.key >> 32U),
+                              static_cast<uint32_t>(entry.key), static_cast<uint32_t>(entry.value)};
+    handle_count_change(entry.inode);
   }
 }
 

@@ -7,8 +7,8 @@
 
 namespace rollfs {
 
-// ETXTBSY does not protect the programs of a fenced node, nor any under protocol 1.1. All processes
-// share the pages of a file, so they fail until the last process with the old program has ended.
+// ETXTBSY does not protect the programs of a fenced node. All processes share the pages of a file,
+// so they fail until the last process with the old program has ended.
 class ProgramGuard {
  public:
   ProgramGuard(InodeTable& table, const DescriptorCounts& descriptors)
@@ -31,6 +31,7 @@ class ProgramGuard {
   void recover_state();
 
  private:
+  // Stands for the data version on a volume of format 1.
   struct Program {
     uint32_t layout_hash = 0;
     uint32_t head_checksum = 0;  // Overwrites can restore the layout. The head has the build ID.
@@ -39,11 +40,14 @@ class ProgramGuard {
     bool operator==(const Program&) const = default;
   };
 
+  Task<Result<bool>> is_unchanged(Filesystem& filesystem, KernelInodeId inode);
+  Task<Result<bool>> has_same_layout(Filesystem& filesystem, KernelInodeId inode);
   void publish_program(KernelInodeId inode, const Program& program);
 
   InodeTable& table_;
   const DescriptorCounts& descriptors_;
-  std::map<KernelInodeId, Program> programs_;
+  std::map<KernelInodeId, uint32_t> data_versions_;
+  std::map<KernelInodeId, Program> programs_;  // Those that started without a data version.
 };
 
 }  // namespace rollfs

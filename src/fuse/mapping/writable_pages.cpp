@@ -40,6 +40,7 @@ void WritablePages::detach_filesystem() {
     }
     record_sharing(inode);
   }
+  tasks_.spawn(flush_all());
 }
 
 void WritablePages::inherit_pages(const std::vector<KernelInodeId>& inodes) {
@@ -141,7 +142,8 @@ bool WritablePages::is_needed_for_flush(const Request& request) const {
 }
 
 bool WritablePages::is_idle() const {
-  return services_.writer.is_idle() && std::ranges::none_of(files_, [](const auto& entry) {
+  return services_.writer.is_idle() && services_.errors.is_idle() &&
+         std::ranges::none_of(files_, [](const auto& entry) {
            return entry.second.needs_flush() || entry.second.reply_pin_count > 0;
          });
 }
@@ -255,6 +257,7 @@ Task<> WritablePages::flush_all() {
     flushes.push_back(flush_and_unpin_file(inode));
   }
   std::ignore = co_await run_all(services_.loop, std::move(flushes), kMaxConcurrentFlushCount);
+  co_await services_.errors.join();
 }
 
 Task<> WritablePages::run_flush(FileReference file) {
@@ -262,6 +265,9 @@ Task<> WritablePages::run_flush(FileReference file) {
     count_probe("fuse.writable_pages_flushed");
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
+  }
+  if (file->state == PageState::kLost) {
+    services_.errors.withdraw_write_intent(services_.table.get_inode(file->inode).id);
   }
   forget_ranges(*file, file->ranges.size());
   file->state = PageState::kNone;

@@ -47,18 +47,21 @@ using LongRecordedName = RecordedName<kMaxNameLength>;
 
 // The comments give the meaning of RecordedEntry::key and RecordedEntry::value.
 enum class EntryKind : uint32_t {
-  kFcntlOwner,      // The owner, and the file handle.
-  kFlockOwner,      // The same.
-  kLostLock,        // The file handle.
-  kBarredProcess,   // The process identifier. The inode is 0.
-  kLostChange,      // 0, and the error code above the 32 bits of the handle limit.
-  kLostStores,      // 0.
-  kNotifiedHandle,  // The serial number of the handle.
-  kUnreportedLoss,  // The inode number, and the generation above the 32 bits of the error. The
-                    // inode is 0.
-  kFailedAppend,    // That number above the 32 bits of the thread, and the lock owner.
-  kRunningProgram,  // The layout hash above the 32 bits of the checksum, and the time hash.
-  kRetired,         // Keeps the values of the later kinds.
+  kFcntlOwner,        // The owner, and the file handle.
+  kFlockOwner,        // The same.
+  kLostLock,          // The file handle.
+  kDeniedProcess,     // The process identifier. The inode is 0.
+  kLostChange,        // 0, and the error code above the 32 bits of the handle limit.
+  kLostStores,        // 0.
+  kNotifiedHandle,    // The serial number of the handle.
+  kUnreportedLoss,    // The inode number, and the generation above the 32 bits of the error. The
+                      // inode is 0.
+  kFailedAppend,      // That number above the 32 bits of the thread, and the lock owner.
+  kRunningProgram,    // The layout hash above the 32 bits of the checksum, and the time hash.
+  kRetired,           // Keeps the values of the later kinds.
+  kUnscannedProcess,  // The process identifier. The inode is 0.
+  kProgramVersion,    // 0, and the data version.
+  kMountTag,          // 0, and the tag. The inode is 0.
 };
 
 // One item of the state that few inodes have.

@@ -18,7 +18,13 @@ def main() -> int:
         write_file(f"{directory}/frame", b"p" * 16 * KIB)
         with hold_stores(cluster, "staging/frame"):
             evict_node(cluster, 1)
-            os.rename(cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame"))
+            paths = cluster.get_path(0, "staging/frame"), cluster.get_path(0, "damaged-frame")
+            try:
+                os.rename(*paths)
+            except OSError:  # Node 0 accepts the loss. On node 1, it stays unreported.
+                with open(paths[0], "rb") as reader, contextlib.suppress(OSError):
+                    os.fsync(reader)
+                os.rename(*paths)
         if "--control" in sys.argv:
             path = cluster.get_path(1, "damaged-frame")
             with open(path, "rb") as reader, contextlib.suppress(OSError):

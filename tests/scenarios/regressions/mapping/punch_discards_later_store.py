@@ -1,4 +1,4 @@
-"""A store that follows the load of a hole punch's zeros survives that punch (MAP-1, DUR-8).
+"""A store that follows the load of a hole punch's zeros survives, or msync fails (MAP-1, DUR-8).
 
 A process waits until its mapping shows the hole, and stores to it. With --control, it first waits
 for the return of fallocate.

@@ -1,4 +1,4 @@
-"""Until its writer's node has rejoined, other nodes can rename a file that has lost stores.
+"""Even before its writer's node has rejoined, no node can rename a file that has lost stores.
 
 --control waits for the rejoin.
 """
