@@ -50,6 +50,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [page-cache](page-cache.md): `direct_io` instead of the page cache, also for read-only opens
 - [kernel-attributes](kernel-attributes.md): Attributes that the kernel discards, limits or stores late
 - [late-callers](late-callers.md): Revoking names without assuming when their callers run
+- [late-writes](late-writes.md): Quarantining every location that a fenced or repeated write can hit
 - [mount-worker](mount-worker.md): One process with bounded pools for all calls into the mount, and futexes without `ptrace`
 - [pushed-permissions](pushed-permissions.md): Sending new owners to every kernel that knows the inode
 - [permission-checks](permission-checks.md): Repeating the checks that the kernel makes with old attributes

@@ -66,6 +66,7 @@ TEST_F(GroupHeaderTest, EitherCopyOfTheHeaderRestoresTheOther) {
       EXPECT_THAT(require_value(cluster_->check_volume()).problems,
                   testing::ElementsAre(testing::StartsWith("group 0: one copy of the header: ")));
       expect_new_file_to_spare_old_one();
+      cluster_->advance_clock(kQuarantineDuration + 1min);  // The next mount needs slot 0 again.
       ASSERT_OK(cluster_->run_fsck());
     }
   }
