@@ -38,7 +38,6 @@ void WritablePages::detach_filesystem() {
     if (file.state != PageState::kNone) {
       file.state = PageState::kLost;
     }
-    record_sharing(inode);
   }
   tasks_.spawn(flush_all());
 }
@@ -47,7 +46,6 @@ void WritablePages::inherit_pages(const std::vector<KernelInodeId>& inodes) {
   for (const KernelInodeId inode : inodes) {
     if (inode < services_.table.get_id_limit() && has_writable_descriptor(inode)) {
       open_file(inode)->state = PageState::kLost;
-      record_sharing(inode);
     }
   }
   tasks_.spawn(flush_all());
@@ -171,25 +169,7 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
   services_.writer.queue_write_back(request, end);
 }
 
-void WritablePages::record_sharing(KernelInodeId inode) {
-  if (File* file = find_file(inode)) {
-    file->may_be_shared = true;
-    futexes_.start_polling();
-  }
-}
-
-std::set<RecordNumber> WritablePages::list_shared_files() const {
-  std::set<RecordNumber> numbers;
-  for (const auto& [inode, file] : files_) {
-    if (file.may_be_shared) {
-      numbers.insert(services_.table.get_inode(inode).id.number);
-    }
-  }
-  return numbers;
-}
-
 void WritablePages::recall_file(KernelInodeId inode) {
-  record_sharing(inode);
   if (File* file = find_file(inode); file != nullptr && !std::exchange(file->is_recalled, true)) {
     count_probe("fuse.writable_pages_recalled");
     tasks_.spawn(run_recall(open_file(inode)));

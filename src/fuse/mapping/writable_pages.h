@@ -8,7 +8,6 @@
 #include "fuse/attributes/size_updater.h"
 #include "fuse/locks/wal_index_use.h"
 #include "fuse/loss/mapping_scanner.h"
-#include "fuse/mapping/futex_restarter.h"
 #include "fuse/mapping/page_writer.h"
 #include "fuse/mapping/write_back_barrier.h"
 
@@ -141,8 +140,6 @@ class WritablePages {
   void receive_write_back(const Request& request, bool is_watched = false);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
-  // Call it before another node can change `inode`.
-  void record_sharing(KernelInodeId inode);
   // Returns when the earlier stores to `inode` are durable or lost. Never fails.
   Task<Result<>> flush_file(KernelInodeId inode);
   // Call it when the WalIndexUse of `inode` may have changed.
@@ -220,7 +217,6 @@ class WritablePages {
     bool is_flushing = false;
     bool is_recalled = false;
     bool was_synchronized = false;  // By msync() or fsync().
-    bool may_be_shared = false;     // With another node.
     uint64_t write_back_count = 0;
     uint64_t flush_count = 0;      // Finished flushes.
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
@@ -232,7 +228,6 @@ class WritablePages {
   File* find_file(KernelInodeId inode);
   FileReference open_file(KernelInodeId inode);
   void release_idle_file(File& file);
-  [[nodiscard]] std::set<RecordNumber> list_shared_files() const;
 
   // page_admission.cpp
   Task<> begin_truncation(KernelInodeId inode, Access& access);
@@ -286,8 +281,6 @@ class WritablePages {
   // While the node has no lease: the processes whose munmap() of each file would wait.
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
   MappingScanner mapping_scanner_{services_.workers, services_.device_number};
-  FutexRestarter futexes_{services_.loop, services_.workers, services_.device_number,
-                          [this] { return list_shared_files(); }};
   TaskScope tasks_;
   TaskScope lapse_tasks_{services_.loop};
   TaskScope periodic_flush_{services_.loop};

@@ -9,7 +9,6 @@ void KernelSession::invalidate_attributes(InodeId id) {
 
 Task<> KernelSession::invalidate_pages(InodeId id) {
   futexes_.record_invalidation(table_.find_inode(id));
-  writable_pages_.record_sharing(table_.find_inode(id));
   return pages_.invalidate_pages(table_.find_inode(id));
 }
 
