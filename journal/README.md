@@ -77,6 +77,8 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [version-negotiation](version-negotiation.md): One active protocol version, stored on the disk
 - [version-change](version-change.md): Finalize and rollback under load
 - [release-compatibility](release-compatibility.md): Tagged handover sections, the end of protocol 1.0, and counters
+- [upgrade-path-1.3](upgrade-path-1.3.md): Retiring protocol 1.1 and the releases before 1.2.1
+- [mount-compatibility](mount-compatibility.md): 32-bit listings, access times, containers and thaws
 - [handover-node-state](handover-node-state.md): Moving a node's membership and locks into another process
 - [handover-process](handover-process.md): Moving a mount into another process
 - [upgrade-pause](upgrade-pause.md): Shortening the pause of a live upgrade

@@ -146,10 +146,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Space
 
-- On a full volume with a low reserve, a hole punch or `FALLOC_FL_ZERO_RANGE` that frees no block and can split a leaf [gives `ENOSPC`](bugs/full_volume_punch_enospc.md).
-  Stores to mapped holes and [some writes to preallocated blocks](bugs/full_volume_overwrite_enospc.md) can take the rest, and large overwrites then
+- Stores to mapped holes and [some writes to preallocated blocks](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
-- There, `sendfile` of a sparse file that is open with `O_RDWR` [gives `ENOSPC`](bugs/sendfile_enospc.md) if the file is mapped, the caller untraced or the daemon not root.
 - If the volume first fills during the restart of a daemon, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
@@ -161,7 +159,7 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow untraced read into one, is lost.
 - Permissions: the removal of an ACL keeps the set-group-ID bit.
-- Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append. A 32-bit `readdir` gives `EOVERFLOW`.
+- Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
 - Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
 
 ## Missed targets
@@ -257,6 +255,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
+- No test reaches a congested slot table, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - One test has failed once on saturated CPUs, and is not traced: `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.

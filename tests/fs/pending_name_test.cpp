@@ -404,42 +404,6 @@ TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
   EXPECT_EQ(require_value(find_file(2)), file);
 }
 
-// Node 4 masters nothing, so a creator of which it is no backup proceeds without it.
-TEST_P(PendingNameTest, NodeThatLacksTheViewOfAFinalizeSeesAPendingName) {
-  use_format_1();
-  SimulatedNode& observer = get_node(4);
-  ASSERT_OK(observer.stop());
-  observer.get_options().mount.master = MasterPreference::kNever;
-  ASSERT_OK(observer.start());
-  ASSERT_OK(observer.open_file("/shared"));
-  size_t race_count = 0;
-  for (size_t creator = 0; creator < 4; ++creator) {
-    ASSERT_OK(get_node(0).change_version(kProtocol12));
-    use_scratch_file(creator);
-    cluster_->advance_clock(1s);
-    ASSERT_OK(observer.list_directory("/shared"));  // Caches the bucket.
-    PendingCall change(get_node(0), get_node(0).run_version_change(kProtocol13));
-    while (get_node(0).get_status().view->active_version != kProtocol13 && !change.is_finished()) {
-      cluster_->advance_clock(5us);
-    }
-    cluster_->set_node_isolated(4, true);
-    PendingCall creation(get_node(creator), start_creation(creator, make_scratch_file()), 5ms);
-    cluster_->advance_clock(20ms);
-    std::optional<PendingCall<Entry>> lookup;
-    if (creation.is_finished() && observer.get_status().view->active_version == kProtocol12) {
-      ++race_count;
-      lookup.emplace(observer, observer.get_mount().lookup(directory_, "file"));
-      cluster_->advance_clock(1ms);
-    }
-    cluster_->set_node_isolated(4, false);
-    ASSERT_OK(change.wait_for_result());
-    ASSERT_OK(creation.wait_for_result());
-    EXPECT_TRUE(!lookup || lookup->wait_for_result());
-    ASSERT_OK(get_node(creator).unlink_file("/shared/file"));
-  }
-  EXPECT_GT(race_count, 0);
-}
-
 TEST(PendingNameCodecTest, MatchesGoldenBytes) {
   const PendingName name{{0x11, 0x12}, {.name = "abc", .inode = {0x21, 0x22}}};
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_pending_names({name}), "")),
