@@ -98,7 +98,8 @@ class DaemonCrashTest : public ClusterFixture {
     EXPECT_TRUE(apply_node_action(0, "resume"));
     const std::pair result(read.get(), append.get());
     EXPECT_EQ(read_all(input), "new");
-    EXPECT_THAT(read_file(get_path(0, "log")), testing::AnyOf("first", "first+"));
+    EXPECT_THAT(read_file(get_path(0, "log")),
+                testing::AnyOf(result.second == 0 ? "first+" : "first", "first+"));
     return result;
   }
 };
@@ -134,9 +135,10 @@ TEST_F(DaemonCrashTest, RestartsTheOnlyNode) {
   EXPECT_EQ(read_all(file), "text");
 }
 
-TEST_F(DaemonCrashTest, RepeatsAReadAndFailsAChange) {
+TEST_F(DaemonCrashTest, RepeatsAReadAndAChange) {
   ASSERT_TRUE(start_cluster(kNodeCount));
-  EXPECT_EQ(crash_during_calls(), std::pair(is_kernel_at_least("6.9") ? 0 : EIO, EIO));
+  const int expected_error = is_kernel_at_least("6.9") ? 0 : EIO;
+  EXPECT_EQ(crash_during_calls(), std::pair(expected_error, expected_error));
 }
 
 TEST_F(DaemonCrashTest, FailsCallsInFlightOnAKernelWithoutResend) {

@@ -52,17 +52,36 @@ Task<std::optional<bool>> is_in_chown(WorkerThreads& workers, uint32_t thread_id
   return is_in_system_call(workers, thread_id, std::move(numbers));
 }
 
-// Returns the number of bytes copied, which is below `size` only at the end of `source`.
-Task<Result<size_t>> copy_chunk(Filesystem& filesystem, InodeId source, uint64_t source_offset,
-                                InodeId target, uint64_t target_offset, size_t size,
-                                Caller& caller) {
-  const BufferList buffers = CO_TRY(co_await filesystem.read(source, source_offset, size));
+// Copies up to `size` bytes that follow the first `copied_size` ones. Returns their number, which
+// is below `size` only at the end of `source`.
+Task<Result<size_t>> copy_chunk(Filesystem& filesystem, const Request& request, InodeId source,
+                                InodeId target, uint64_t copied_size, size_t size) {
+  const auto input = request.get_argument<fuse_copy_file_range_in>();
+  const BufferList buffers =
+      CO_TRY(co_await filesystem.read(source, input.off_in + copied_size, size));
   const Buffer data = concatenate_buffers(buffers);
-  if (!data.empty()) {
-    CO_TRY(co_await filesystem.write(target, target_offset, data.get_span(),
-                                     {.clears_privileges = true, .caller = &caller}));
+  if (data.empty()) {
+    co_return 0;
   }
+  if (RecordedChange* const change = get_pending_request(request).recorded_change) {
+    change->copied_size = copied_size;
+    change->receipt.set_state(ChangeState::kNoEffect);
+    change->receipt.private_write_end = 0;
+    change->pending_copied_size = copied_size + data.size();
+  }
+  RequestCaller caller(request.header);
+  CO_TRY(co_await filesystem.write(
+      target, input.off_out + copied_size, data.get_span(),
+      {.clears_privileges = true, .caller = &caller, .receipt = get_receipt(request)}));
   co_return data.size();
+}
+
+uint64_t get_copied_size(const Request& request) {
+  const RecordedChange* const change = get_pending_request(request).recorded_change;
+  if (change == nullptr) {
+    return 0;
+  }
+  return is_applied(&change->receipt) ? change->pending_copied_size : change->copied_size;
 }
 
 }  // namespace
@@ -101,6 +120,7 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   }
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
+  changes.receipt = get_receipt(request);
   changes.requires_same_size = request.end_check != EndCheck::kNone;
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
   // The kernel drops pages only if the size differs from its cached size, which may be stale.
@@ -175,7 +195,8 @@ Task<Result<Reply>> Operations::write(Request& request) {
       .caller = &caller,
       .directory = table_.get_inode(name.parent).id,
       .name = name.text,
-      .shared_data = request.share_arguments(arguments.get_remaining())};
+      .shared_data = request.share_arguments(arguments.get_remaining()),
+      .receipt = get_receipt(request)};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.
   if (pages_.has_pages(inode)) {
@@ -192,13 +213,11 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   const InodeId source = CO_TRY(resolve_open_file(request.header.nodeid, input.fh_in));
   const InodeId target = CO_TRY(resolve_open_file(input.nodeid_out, input.fh_out));
   const uint64_t total_size = std::min(input.len, kMaxCopySize);
-  RequestCaller caller(request.header);
-  uint64_t copied_size = 0;
+  uint64_t copied_size = get_copied_size(request);
   while (copied_size < total_size) {
     const size_t size = std::min(total_size - copied_size, Filesystem::kMaxTransferSize);
     const Result<size_t> chunk_size =
-        co_await copy_chunk(filesystem_, source, input.off_in + copied_size, target,
-                            input.off_out + copied_size, size, caller);
+        co_await copy_chunk(filesystem_, request, source, target, copied_size, size);
     if (!chunk_size && copied_size == 0) {
       co_return Failure(chunk_size.error());
     }

@@ -28,7 +28,9 @@ Task<Result<Reply>> Operations::link(Request& request) {
   const uint32_t thread_id = request.header.pid;
   const std::optional<LinkRetries::Source> source =
       link_retries_.end_retry(thread_id, table_.get_inode(inode).id, target);
-  CO_TRY(co_await check_link_source(request, inode));
+  if (!is_applied(get_receipt(request))) {
+    CO_TRY(co_await check_link_source(request, inode));
+  }
   const InodeId id = CO_TRY(resolve_inode(inode));
   Result<Entry> entry = co_await add_link(request, id, target.text);
   if (is_missing(entry) && !source && thread_id != 0) {
@@ -52,7 +54,7 @@ Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id,
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   NameChecker checker(request.header, table_);
   const NameCheck check = checker.make_check({request.header.nodeid, name});
-  co_return co_await filesystem_.link(id, parent, name, check);
+  co_return co_await filesystem_.link(id, parent, name, check, get_receipt(request));
 }
 
 Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRetries::Source source,

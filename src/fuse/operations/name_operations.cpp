@@ -13,8 +13,11 @@ namespace rollfs {
 namespace {
 
 NewFile make_new_file(const Request& request, uint32_t mode, uint32_t umask) {
-  return {
-      .mode = mode, .user_id = request.header.uid, .group_id = request.header.gid, .umask = umask};
+  return {.mode = mode,
+          .user_id = request.header.uid,
+          .group_id = request.header.gid,
+          .umask = umask,
+          .receipt = get_receipt(request)};
 }
 
 bool is_stale(const Result<>& result) { return !result && result.error().code == ESTALE; }
@@ -75,14 +78,16 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     const AttributeChanges changes{
         .size = 0,
         .clears_privileges = (input.open_flags & FUSE_OPEN_KILL_SUIDGID) != 0,
-        .caller = &caller};
+        .caller = &caller,
+        .receipt = get_receipt(request)};
     const Attributes attributes =
         CO_TRY(co_await filesystem_.set_attributes(entry.attributes.id, changes));
     body.entry.attr = encode_attributes(attributes);
     co_await pages_.invalidate_pages(request.entry_inode);
   }
-  const Duration duration =
-      entry.was_created ? metadata_cache_.choose_new_file_duration(request.header.nodeid) : 0s;
+  const Duration duration = entry.was_created && !entry.may_be_renamed
+                                ? metadata_cache_.choose_new_file_duration(request.header.nodeid)
+                                : 0s;
   if (duration > 0s) {
     resolved_names_.share_name({request.header.nodeid, name});
   }
@@ -150,9 +155,10 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   const NameCheck check = checker.make_check(full_name);
   Result<> result;
   do {
-    Task<Result<>> removal =
-        is_rmdir ? filesystem_.remove_directory(parent, name, check, expected.source)
-                 : filesystem_.unlink(parent, name, check);
+    Task<Result<>> removal = is_rmdir
+                                 ? filesystem_.remove_directory(
+                                       parent, name, check, expected.source, get_receipt(request))
+                                 : filesystem_.unlink(parent, name, check, get_receipt(request));
     result = co_await removal;
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
@@ -196,10 +202,14 @@ Task<Result<Reply>> Operations::rename(Request& request) {
   Result<> result;
   do {
     result = co_await filesystem_.rename(source_parent, source.text, target_parent, target.text,
-                                         mode, checks, expected);
+                                         mode, checks, expected, get_receipt(request));
   } while (is_stale(result) && co_await erase_removed_directories(expected));
   CO_TRY(co_await end_name_change(request, source, target, std::move(result)));
 
+  if (RecordedChange* const recorded = get_pending_request(request).recorded_change;
+      recorded != nullptr && std::exchange(recorded->are_names_moved, true)) {
+    co_return Reply{};
+  }
   const auto [source_inode, target_inode] =
       resolved_names_.move_name(source, target, mode == RenameMode::kExchange);
   request.unlinked_inodes = {source_inode, target_inode};

@@ -81,10 +81,10 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {&Operations::change_range};
     case FUSE_COPY_FILE_RANGE:
       return {&Operations::access_file<&Operations::copy_range>};
-    // Not repeatable: the next incarnation cannot make the changes of this one durable.
+    // StoreErrors reports what an earlier incarnation has lost.
     case FUSE_FSYNC:
     case FUSE_FSYNCDIR:
-      return {&Operations::synchronize};
+      return {.execute = &Operations::synchronize, .is_repeatable = true};
     default:
       return {};
   }

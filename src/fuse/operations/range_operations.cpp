@@ -28,7 +28,8 @@ Task<Result<Reply>> Operations::change_range(Request& request) {
                            .allocates_space = (input.mode & FALLOC_FL_PUNCH_HOLE) == 0,
                            .zeroes_data = (input.mode & kZeroingFlags) != 0,
                            .extends_file = (input.mode & FALLOC_FL_KEEP_SIZE) == 0,
-                           .caller = &caller};
+                           .caller = &caller,
+                           .receipt = get_receipt(request)};
   const Result<> result = co_await filesystem_.change_range(id, change);
   // Also after an error, which can follow the step that zeroes the range.
   co_await pages_.invalidate_pages(request.header.nodeid);

@@ -163,6 +163,7 @@ Task<Result<Reply>> Operations::change_xattr(const Request& request, XattrChange
   change.check_owner = std::bind_front(
       &OwnerChecker::check_xattr_change,
       OwnerChecker(request.header, get_tracker(request.header.nodeid)), change.name);
+  change.receipt = get_receipt(request);
   CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
   co_return Reply{};
 }

@@ -7,6 +7,7 @@
 
 #include "base/snapshot.h"
 #include "fuse/protocol/request.h"
+#include "fuse/recovery/recovery_memory.h"
 #include "node/frontend/request_scheduler.h"
 
 namespace rollfs {
@@ -15,6 +16,8 @@ struct PendingRequest : Request, ScheduledRequest {
   bool is_interrupted = false;             // Its thread has received a signal.
   bool has_refreshed_permissions = false;  // See PermissionSynchronizer.
   size_t memory_size = 0;  // Of `large_storage`, and of the data that the request will read.
+  // Holds `receipt`. Null unless the request is a change, and the session has a RecoveryMemory.
+  RecordedChange* recorded_change = nullptr;
   std::list<PendingRequest>::iterator position;
   std::array<std::byte, 576> inline_storage;  // Holds the arguments unless `large_storage` does.
 };
@@ -22,6 +25,10 @@ struct PendingRequest : Request, ScheduledRequest {
 // For a request that is being executed.
 inline const PendingRequest& get_pending_request(const Request& request) {
   return static_cast<const PendingRequest&>(request);  // NOLINT(*-static-cast-downcast)
+}
+
+inline ChangeReceipt* get_receipt(const Request& request) {
+  return get_pending_request(request).receipt;
 }
 
 // In order of arrival. Recycles its memory, and copies no large request such as a WRITE.

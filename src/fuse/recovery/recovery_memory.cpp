@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kFileOffset = 528 * kMiB;
 constexpr uint64_t kProtectionOffset = kFileOffset - kMiB;
 // Raise it with each change of the layout or of the description.
-constexpr uint64_t kLayoutVersion = 4;
+constexpr uint64_t kLayoutVersion = 5;
 constexpr uint64_t kCopyStride = ((sizeof(RecoveryMemory) / kMiB) + 1) * kMiB;
 
 static_assert(sizeof(SharedState) <= kProtectionOffset);
@@ -128,6 +128,12 @@ std::vector<RecordNumber> RecoveryMemory::list_references() const {
   for (const RecordedInode& inode : std::span(inodes).first(inode_limit)) {
     if (inode.lookup_count > 0 && !inode.is_freed) {
       numbers.push_back(inode.id.number);
+    }
+  }
+  for (const auto& [change, is_used] : std::span(changes.slots).first(changes.limit)) {
+    if (is_used && may_have_effect(&change.receipt)) {
+      numbers.insert(numbers.end(), {change.receipt.inode.number,
+                                     change.receipt.forwarded_write.receipt_file.number});
     }
   }
   return numbers;

@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "format/file_types.h"
+#include "fs/change_receipt.h"
 #include "fuse/recovery/shared_slots.h"
 #include "fuse/recovery/shared_state.h"
 #include "node/reference_protection.h"
@@ -72,6 +73,17 @@ struct RecordedEntry {
   uint64_t value;
 };
 
+// The progress of a request that changes the volume.
+struct RecordedChange {
+  ChangeReceipt receipt;
+  uint64_t request_id = 0;
+  uint32_t slot_index = 0;
+  bool are_names_moved = false;  // A RENAME has updated the inode table.
+  // A COPY_FILE_RANGE has copied the first size, and the receipt is for the rest of the second.
+  uint32_t copied_size = 0;
+  uint32_t pending_copied_size = 0;
+};
+
 // Maps the part of the file of a SharedState that holds the ScratchJournal, for the life of the
 // process. All daemons of a mount use the same part, which is empty at a live upgrade.
 Result<MutableByteSpan> map_scratch_memory(int shared_state_descriptor);
@@ -95,6 +107,7 @@ struct RecoveryMemory {
   static constexpr uint32_t kShortNameCapacity = 1U << 24U;
   static constexpr uint32_t kLongNameCapacity = 1U << 22U;
   static constexpr uint32_t kEntryCapacity = 1U << 24U;
+  static constexpr uint32_t kChangeCapacity = 1U << 18U;
 
   // Extends the file of a SharedState if necessary.
   static Result<Pointer> map_file(int shared_state_descriptor, uint32_t copy_index = 0);
@@ -111,7 +124,8 @@ struct RecoveryMemory {
   // The description holds the state that rarely changes. A crash leaves the old or the new one.
   Result<> store_description(ByteSpan bytes);
   [[nodiscard]] Bytes load_description() const;
-  // Returns the inodes that the kernel holds. The daemon may change the memory meanwhile.
+  // Returns the inodes that the kernel holds or a pending change needs. The daemon may change the
+  // memory meanwhile.
   [[nodiscard]] std::vector<RecordNumber> list_references() const;
 
   std::atomic<uint64_t> validity_tag;  // At this offset in every layout.
@@ -125,6 +139,7 @@ struct RecoveryMemory {
   SharedSlotArray<ShortRecordedName, kShortNameCapacity> short_names;
   SharedSlotArray<LongRecordedName, kLongNameCapacity> long_names;
   SharedSlotArray<RecordedEntry, kEntryCapacity> entries;
+  SharedSlotArray<RecordedChange, kChangeCapacity> changes;
 };
 
 }  // namespace rollfs

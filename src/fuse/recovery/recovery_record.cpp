@@ -22,6 +22,7 @@ void RecoveryRecord::reset_memory(RecoveryMemory& memory) {
   memory.set_invalid();
   memory.inode_limit = memory.short_names.limit = memory.long_names.limit = memory.entries.limit =
       0;
+  memory.changes.limit = 0;
   memory.repeated_request_count = 0;
   adopt_memory(memory, nullptr);
 }
@@ -38,6 +39,39 @@ void RecoveryRecord::adopt_memory(RecoveryMemory& memory, const NameVisitor& vis
   entries_.attach_array(memory.entries, [&](uint32_t index, const RecordedEntry& entry) {
     entry_indexes_[{entry.kind, entry.inode, entry.key}] = index;
   });
+  changes_.attach_array(memory.changes, [&](uint32_t index, const RecordedChange& change) {
+    inherited_change_indexes_[change.request_id] = index;
+  });
+}
+
+RecordedChange* RecoveryRecord::begin_change(uint64_t request_id) {
+  if (memory_ == nullptr) {
+    return nullptr;
+  }
+  const auto inherited = inherited_change_indexes_.extract(request_id);
+  const std::optional<uint32_t> index =
+      inherited ? inherited.mapped() : changes_.insert({.request_id = request_id});
+  if (!index) {
+    handle_overflow(RecoveryMemory::kChangeCapacity, "pending changes");
+    return nullptr;
+  }
+  RecordedChange& change = changes_.get_value(*index);
+  change.slot_index = *index;
+  return &change;
+}
+
+void RecoveryRecord::erase_inherited_changes() {
+  for (const auto& [request_id, index] : inherited_change_indexes_) {
+    changes_.erase(index);
+  }
+  inherited_change_indexes_.clear();
+}
+
+void RecoveryRecord::handle_overflow(uint32_t capacity, std::string_view content) {
+  if (memory_->validity_tag != 0) {
+    log_error("a crash of the daemon will end the mount: it has over {} {}", capacity, content);
+    memory_->set_invalid();
+  }
 }
 
 RecordedInode& RecoveryRecord::add_inode(KernelInodeId inode) {
@@ -88,10 +122,8 @@ void RecoveryRecord::set_entry(EntryKind kind, KernelInodeId inode, uint64_t key
     entries_.get_value(found->second).value = value;
   } else if (const auto index = entries_.insert({kind, static_cast<uint32_t>(inode), key, value})) {
     entry_indexes_[{kind, inode, key}] = *index;
-  } else if (memory_->validity_tag != 0) {
-    log_error("a crash of the daemon will end the mount: it has over {} file locks and errors",
-              RecoveryMemory::kEntryCapacity);
-    memory_->set_invalid();
+  } else {
+    handle_overflow(RecoveryMemory::kEntryCapacity, "file locks and errors");
   }
 }
 

@@ -31,6 +31,13 @@ class RecoveryRecord {
   // Call it with 1 and -1 around the execution of a resent request.
   void add_repeated_requests(int count) { memory_->repeated_request_count += count; }
 
+  // Returns what a crashed daemon has recorded for the request, or a new record. Returns null
+  // without a memory.
+  RecordedChange* begin_change(uint64_t request_id);
+  void end_change(const RecordedChange& change) { changes_.erase(change.slot_index); }
+  // Call it once the kernel has resent all requests. The crashed daemon has answered the others.
+  void erase_inherited_changes();
+
   // The result is valid until the next call.
   RecordedInode& get_inode(KernelInodeId inode) {
     if (memory_ != nullptr && inode < memory_->inode_limit) [[likely]] {
@@ -55,6 +62,7 @@ class RecoveryRecord {
   using EntryKey = std::tuple<EntryKind, KernelInodeId, uint64_t>;
 
   RecordedInode& add_inode(KernelInodeId inode);
+  void handle_overflow(uint32_t capacity, std::string_view content);
 
   RecoveryMemory* memory_ = nullptr;
   RecordedInode discarded_inode_{};  // Takes the stores while there is no memory.
@@ -62,6 +70,8 @@ class RecoveryRecord {
   SharedSlots<LongRecordedName, RecoveryMemory::kLongNameCapacity> long_names_;
   SharedSlots<RecordedEntry, RecoveryMemory::kEntryCapacity> entries_;
   std::map<EntryKey, uint32_t> entry_indexes_;
+  SharedSlots<RecordedChange, RecoveryMemory::kChangeCapacity> changes_;
+  std::map<uint64_t, uint32_t> inherited_change_indexes_;  // By request identifier.
 };
 
 }  // namespace rollfs

@@ -79,6 +79,9 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   if (mode_ != Mode::kSuspended) {
     return make_error(EBUSY, "the node has stopped serving");
   }
+  if (scheduler_.has_interrupted_changes()) {
+    return make_error(EBUSY, "a change from before the rejoin has not finished");
+  }
   // No FORGET would end the references of `writable_pages_` in the successor.
   table_.save_state(writer,
                     [&](KernelInodeId inode) { return writable_pages_.may_be_mapped(inode); });

@@ -168,7 +168,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // recovery.cpp
   void recover_inode(KernelInodeId inode);
-  Task<> run_resent_request(PendingRequest& request);
+  void attach_receipt(PendingRequest& request);
+  Task<> resume_request(PendingRequest& request);
   void handle_forget(KernelInodeId inode, uint64_t count);
   bool try_release_forgotten_inode(KernelInodeId inode);
   void discard_descriptors(KernelInodeId inode);

@@ -1,6 +1,7 @@
 // Keeps the session in a RecoveryMemory, and continues the session of a daemon that has crashed.
 #include <fcntl.h>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "fuse/session/kernel_session.h"
@@ -17,6 +18,14 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
       recorded.read_write_count = state.read_write_count;
       recorded.writable_count = counts.writable;
       recorded.executing_count = counts.executing;
+    }
+  }
+  for (PendingRequest& request : requests_) {
+    if (request.is_linked() && request.is_change) {  // It was submitted without a receipt.
+      attach_receipt(request);
+      if (request.receipt != nullptr && request.state != RequestState::kWaiting) {
+        request.receipt->set_state(ChangeState::kUnknown);
+      }
     }
   }
   store_errors_.publish_state();
@@ -80,18 +89,30 @@ void KernelSession::recover_inode(KernelInodeId inode) {
   recorded.has_uncommitted_changes = false;
 }
 
-// The crashed daemon may have applied a change. Its failure waits for the rejoin like a result, so
-// that the change either precedes every later call or never happens.
-Task<> KernelSession::run_resent_request(PendingRequest& request) {
-  if (request.is_repeatable && repeats_resent_requests_) {
-    count_probe("fuse.resent_request_repeated");
-    table_.get_record().add_repeated_requests(1);
-    const ScopeExit finish([this] { table_.get_record().add_repeated_requests(-1); });
-    co_await run_request(request);
-  } else {
+void KernelSession::attach_receipt(PendingRequest& request) {
+  request.recorded_change =
+      table_.get_record().begin_change(request.header.unique & ~kResentRequestFlag);
+  request.receipt =
+      request.recorded_change != nullptr ? &request.recorded_change->receipt : nullptr;
+}
+
+// Continues a request that an earlier incarnation has received.
+Task<> KernelSession::resume_request(PendingRequest& request) {
+  const int resent_count = request.is_resent() ? 1 : 0;
+  if (request.is_resent() && !repeats_resent_requests_) {
     count_probe("fuse.resent_request_failed");
-    send_error(request, EIO);
+    co_return co_await reject_request(request, EIO);
   }
+  table_.get_record().add_repeated_requests(resent_count);
+  const ScopeExit finish([&] { table_.get_record().add_repeated_requests(-resent_count); });
+  if (may_have_effect(request.receipt)) {
+    if (const Result<> result = co_await filesystem_->resolve_receipt(*request.receipt); !result) {
+      log_warning("FUSE opcode {} may or may not have taken effect: {}", request.header.opcode,
+                  result.error().to_string());
+      co_return co_await reject_request(request, EIO);
+    }
+  }
+  co_await run_request(request);
 }
 
 void KernelSession::fail_waiting_requests() {

@@ -35,8 +35,13 @@ std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
 void KernelSession::submit_request(PendingRequest& request) {
   request.is_repeatable =
       Operations::find_handler(request.header.opcode).is_repeatable || request.worker_job;
-  request.is_change = !request.is_repeatable && request.header.opcode != FUSE_FSYNC &&
-                      request.header.opcode != FUSE_FSYNCDIR;
+  request.is_change = !request.is_repeatable;
+  if (request.is_change) {
+    attach_receipt(request);
+  }
+  if (!request.is_resent()) {  // fuse_resend() puts those before all others.
+    table_.get_record().erase_inherited_changes();
+  }
   pages_.begin_request(request);
   sizes_.begin_request(request);
   scheduler_.submit_request(request);
@@ -44,7 +49,8 @@ void KernelSession::submit_request(PendingRequest& request) {
 
 Task<> KernelSession::execute_request(ScheduledRequest& request) {
   PendingRequest& pending = to_pending(request);
-  return pending.is_resent() ? run_resent_request(pending) : run_request(pending);
+  return pending.is_resent() || may_have_effect(pending.receipt) ? resume_request(pending)
+                                                                 : run_request(pending);
 }
 
 void KernelSession::fail_request(ScheduledRequest& request, int error_code) {
@@ -100,6 +106,11 @@ void KernelSession::release_request(ScheduledRequest& request) {
     for (const KernelInodeId inode : list_named_inodes(to_pending(request))) {
       references_.forget_inode(inode, 1);
     }
+  }
+  if (const RecordedChange* const change =
+          std::exchange(to_pending(request).recorded_change, nullptr)) {
+    table_.get_record().end_change(*change);
+    request.receipt = nullptr;
   }
   requests_.erase(to_pending(request).position);
 }

@@ -213,6 +213,12 @@ bool RequestScheduler::has_running_changes() const {
   });
 }
 
+bool RequestScheduler::has_interrupted_changes() const {
+  return std::ranges::any_of(requests_, [](const ScheduledRequest& request) {
+    return request.state == RequestState::kWaiting && may_have_effect(request.receipt);
+  });
+}
+
 void RequestScheduler::stop() {
   is_stopped_ = true;
   start_waiting_requests();

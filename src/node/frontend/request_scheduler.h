@@ -100,6 +100,8 @@ class RequestScheduler {
 
   [[nodiscard]] bool has_running_requests() const { return tasks_.get_task_count() > 0; }
   [[nodiscard]] bool has_running_changes() const;
+  // True if a waiting request may have taken effect.
+  [[nodiscard]] bool has_interrupted_changes() const;
   Task<> join() { return tasks_.join(); }
 
  private:
