@@ -46,6 +46,13 @@ version of `late-data`, it also hung an ordinary unmount while the write was hel
 | Wait for the expiry | An outage of up to an hour |
 | **End the oldest quarantines early, but none before 5 s** | Chosen. A longer minimum would add to the 28 s that two overlapping failures can take |
 
+The random simulation corrected two first guesses:
+
+| Guess | Failure | Now |
+|---|---|---|
+| The 5 s of withheld blocks count from the replay | A crash and a partition stalled an append on a full volume for 30.002 s | They count from the eviction |
+| One cutoff ends all old entries | The log of a directory split named 3.8 MiB of 4 KiB sectors, more than the spare space of a 1 GiB volume. That also released the withheld blocks, and a late write hit a file | Each capacity releases only the entries that use it |
+
 ## Preallocated blocks
 
 A write to an unwritten extent went in place, where no replay could know of it. Logging its range first costs a round trip, and the next writer still

@@ -34,6 +34,8 @@ void encode_metadata(const Metadata& metadata, VolumeId volume_id, uint64_t offs
   std::ranges::copy(as_bytes(checksum), output.begin());
 }
 
+uint64_t peek_home_offset(ByteSpan input) { return ByteReader(input).read<Envelope>().offset; }
+
 Result<Metadata> decode_metadata(ByteSpan input, VolumeId volume_id, uint64_t offset) {
   ByteReader reader(input);
   const auto envelope = reader.read<Envelope>();

@@ -46,6 +46,9 @@ void encode_metadata(const Metadata& metadata, VolumeId volume_id, uint64_t offs
 // kErrorCorrupt if it was and its checksum does not match.
 Result<Metadata> decode_metadata(ByteSpan input, VolumeId volume_id, uint64_t offset);
 
+// Returns the disk offset in the envelope of `input`, without any check.
+uint64_t peek_home_offset(ByteSpan input);
+
 // Fails with kErrorCorrupt unless `metadata` has the type `expected_type`.
 Result<> check_type(const Metadata& metadata, MetadataType expected_type);
 

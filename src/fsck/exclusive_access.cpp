@@ -1,6 +1,7 @@
 #include "fsck/exclusive_access.h"
 
 #include "base/log.h"
+#include "fsck/spare_scan.h"
 #include "membership/heartbeat_area.h"
 #include "membership/lost_view.h"
 #include "membership/view_transition.h"
@@ -35,6 +36,12 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   const std::vector<Heartbeat> heartbeats =
       CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
   include_heartbeats(heartbeats);
+  if (is_view_lost_ && superblock_.has_format_2) {
+    const size_t sector_count = CO_TRY(co_await restore_redirected_sectors(disk_, superblock_));
+    if (sector_count > 0) {
+      report.add_action(fmt::format("restored {} sectors from spare space", sector_count));
+    }
+  }
   view_.writer_key = 0;  // Otherwise a view without members would invite a cold start.
   CO_TRY(co_await commit_view());
   tasks_.spawn(run_keepalive());
@@ -71,6 +78,7 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
                       view_.epoch + 1, format_version(view_.active_version)));
     }
   } else if (view.error().code == kErrorCorrupt) {
+    is_view_lost_ = true;
     view_ = {.epoch = header ? header->epoch : 0, .active_version = version};
     report.add_action(fmt::format("replaced the view record, with protocol version {}: {}",
                                   format_version(view_.active_version), view.error().to_string()));

@@ -40,6 +40,7 @@ class ExclusiveAccess {
   Superblock& superblock_;
   ViewStore store_;
   View view_;
+  bool is_view_lost_ = false;  // Both of its copies.
   bool is_releasing_ = false;
   WaitQueue release_requested_;
   TaskScope tasks_;

@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "format/sector.h"
 #include "format/view_codec.h"
+#include "fsck/repair.h"
 #include "rpc/protocol_version.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
@@ -366,6 +367,23 @@ TEST_F(QuarantineTest, EndsAfterOneHourOfWorkingDisk) {
   EXPECT_TRUE(get_quarantine().redirections.empty());
   EXPECT_EQ(get_node(kCoordinator).read_file("/file"), "012");
   EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(QuarantineTest, RepairFindsRedirectedSectorsWithAndWithoutAView) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  ASSERT_OK(cluster.stop_all_nodes());
+  SimulatedProcess& process = cluster.get_tool_process();
+  for (const size_t erased_size : {size_t{0}, 2 * kViewCopySize}) {
+    disk.write_image(superblock.get_view_offset(0), Bytes(erased_size));
+    const std::unique_ptr<BlockDevice> device = disk.open_device(process);
+    const Result<RepairReport> report = cluster.get_simulator().run_task(
+        process, repair_volume(process.get_environment(), *device));
+    ASSERT_OK(report);
+    EXPECT_TRUE(report->before.is_clean()) << report->to_string();
+  }
+  restart_node(kBystander);
+  EXPECT_EQ(get_node(kBystander).read_file("/file"), "012");
 }
 
 TEST_F(QuarantineTest, StartsAgainIfTheCopyHomeIsLost) {

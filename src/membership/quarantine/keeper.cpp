@@ -77,8 +77,9 @@ bool QuarantineKeeper::is_release_due() const {
   View next = callbacks_.get_view();
   next.quarantine.time += uncommitted_time_;
   const Quarantine unchanged = next.quarantine;
-  start_release(next, choose_release_time(next, superblock_, may_shorten()));
-  return next.quarantine != unchanged || uncommitted_time_ >= kClockCommitInterval;
+  release_expired_entries(next);
+  return (may_shorten() && release_excess_entries(next, superblock_)) ||
+         next.quarantine != unchanged || uncommitted_time_ >= kClockCommitInterval;
 }
 
 // The spare space that one shortening abandons is free after the next one.
@@ -119,14 +120,11 @@ std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& ba
   std::vector<DiskRange> remainder =
       start_redirections(next, superblock_, merge_ranges(std::move(redirected_ranges)));
 
-  const Quarantine unreleased = next.quarantine;
-  const std::chrono::seconds release_time = choose_release_time(next, superblock_, may_shorten());
-  start_release(next, release_time);
-  if (const std::chrono::seconds duration = unreleased.time - release_time;
-      duration < kQuarantineDuration && next.quarantine != unreleased) {
+  release_expired_entries(next);
+  if (may_shorten() && release_excess_entries(next, superblock_)) {
     count_probe("quarantine.shortened");
-    log_warning("spare space is short, so late writes are tolerated for only {} s",
-                duration.count());
+    log_warning("view {} ends the oldest quarantines early, since spare space is short",
+                next.epoch);
     next_shortening_time_ = loop_.get_time() + kMinQuarantineDuration;
   }
   return remainder;

@@ -28,20 +28,6 @@ DiskRange get_table_range(const Superblock& superblock, SlotIndex slot) {
   return {superblock.get_slot_table_offset(slot), superblock.slot_table_size};
 }
 
-// Returns the padding before the backup superblock, and the tables of slots that were never used,
-// in the order of allocation.
-std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock) {
-  std::vector<DiskRange> areas;
-  const uint64_t padding_offset = superblock.get_slot_header_offset(superblock.slot_count);
-  if (const uint64_t end = superblock.get_backup_offset().value_or(0); padding_offset < end) {
-    areas.push_back({padding_offset, end - padding_offset});
-  }
-  for (SlotIndex slot = superblock.slot_count; slot > get_first_spare_slot(view, superblock);) {
-    areas.push_back(get_table_range(superblock, --slot));
-  }
-  return areas;
-}
-
 std::vector<DiskRange> list_unavailable_ranges(const Quarantine& quarantine) {
   std::vector<DiskRange> ranges(quarantine.withheld_ranges.begin(),
                                 quarantine.withheld_ranges.end());
@@ -103,25 +89,26 @@ void fill_smallest_gaps(std::vector<WithheldRange>& ranges, size_t gap_count) {
   });
 }
 
-struct Usage {
-  size_t withheld_count = 0;
-  size_t redirection_count = 0;
-  uint64_t spare_size = 0;
-};
+using UsageByStartTime = std::map<seconds, uint64_t, std::greater<>>;
 
-std::map<seconds, Usage, std::greater<>> sum_usage_by_start_time(const View& view,
-                                                                 const Superblock& superblock) {
-  const std::vector<DiskRange> areas = merge_ranges(list_spare_areas(view, superblock));
-  std::map<seconds, Usage, std::greater<>> usages;
-  for (const WithheldRange& range : view.quarantine.withheld_ranges) {
-    ++usages[range.start_time].withheld_count;
-    usages[range.start_time].spare_size += find_overlaps(areas, range).empty() ? 0 : range.size;
+// Returns the start time up to which entries must go, to leave at most `max_usage`.
+seconds find_excess_time(const UsageByStartTime& usages, uint64_t max_usage) {
+  uint64_t total_usage = 0;
+  for (const auto& [start_time, usage] : usages) {
+    total_usage += usage;
+    if (total_usage > max_usage) {
+      return start_time;
+    }
   }
-  for (const Redirection& redirection : view.quarantine.redirections) {
-    ++usages[redirection.start_time].redirection_count;
-    usages[redirection.start_time].spare_size += redirection.size;
+  return seconds::min();
+}
+
+void start_moves_home(Quarantine& quarantine, seconds release_time) {
+  for (Redirection& redirection : quarantine.redirections) {
+    if (redirection.start_time <= release_time) {
+      redirection.destination = redirection.offset;
+    }
   }
-  return usages;
 }
 
 // True if the next member needs a slot whose table is in use as spare space.
@@ -132,6 +119,18 @@ bool is_blocking_admission(const View& view, const Superblock& superblock) {
 }
 
 }  // namespace
+
+std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock) {
+  std::vector<DiskRange> areas;
+  const uint64_t padding_offset = superblock.get_slot_header_offset(superblock.slot_count);
+  if (const uint64_t end = superblock.get_backup_offset().value_or(0); padding_offset < end) {
+    areas.push_back({padding_offset, end - padding_offset});
+  }
+  for (SlotIndex slot = superblock.slot_count; slot > get_first_spare_slot(view, superblock);) {
+    areas.push_back(get_table_range(superblock, --slot));
+  }
+  return areas;
+}
 
 void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
   const size_t max_count = get_max_entry_count(next);
@@ -185,41 +184,47 @@ std::vector<DiskRange> start_redirections(View& next, const Superblock& superblo
   return remainder;
 }
 
-seconds choose_release_time(const View& view, const Superblock& superblock, bool may_shorten) {
-  const seconds expiry_time = view.quarantine.time - kQuarantineDuration;
-  // The times are rounded down.
-  const seconds latest_time = view.quarantine.time - kMinQuarantineDuration - 1s;
-  if (!may_shorten) {
-    return expiry_time;
-  }
-  if (is_blocking_admission(view, superblock)) {
-    return latest_time;
-  }
-  const std::vector<DiskRange> areas = list_spare_areas(view, superblock);
-  const uint64_t spare_size = std::transform_reduce(areas.begin(), areas.end(), uint64_t{0},
-                                                    std::plus(), std::mem_fn(&DiskRange::size));
-  const size_t max_count = get_max_entry_count(view);
-  Usage total;
-  for (const auto& [start_time, usage] : sum_usage_by_start_time(view, superblock)) {
-    total.withheld_count += usage.withheld_count;
-    total.redirection_count += usage.redirection_count;
-    total.spare_size += usage.spare_size;
-    if (std::max(total.withheld_count, total.redirection_count) > max_count / 2 ||
-        total.spare_size > spare_size / 2) {
-      return std::clamp(start_time, expiry_time, latest_time);
-    }
-  }
-  return expiry_time;
-}
-
-void start_release(View& next, seconds release_time) {
+void release_expired_entries(View& next) {
+  const seconds release_time = next.quarantine.time - kQuarantineDuration;
   std::erase_if(next.quarantine.withheld_ranges,
                 [&](const WithheldRange& range) { return range.start_time <= release_time; });
-  for (Redirection& redirection : next.quarantine.redirections) {
-    if (redirection.start_time <= release_time) {
-      redirection.destination = redirection.offset;
-    }
+  start_moves_home(next.quarantine, release_time);
+}
+
+bool release_excess_entries(View& next, const Superblock& superblock) {
+  const Quarantine previous = next.quarantine;
+  const std::vector<DiskRange> areas = merge_ranges(list_spare_areas(next, superblock));
+  const auto is_spare = [&](const DiskRange& range) {
+    return !find_overlaps(areas, range).empty();
+  };
+  UsageByStartTime withheld_counts;
+  UsageByStartTime redirection_counts;
+  UsageByStartTime spare_sizes;
+  for (const WithheldRange& range : previous.withheld_ranges) {
+    ++withheld_counts[range.start_time];
+    spare_sizes[range.start_time] += is_spare(range) ? range.size : 0;
   }
+  for (const Redirection& redirection : previous.redirections) {
+    ++redirection_counts[redirection.start_time];
+    spare_sizes[redirection.start_time] += redirection.size;
+  }
+  const uint64_t spare_size = std::transform_reduce(areas.begin(), areas.end(), uint64_t{0},
+                                                    std::plus(), std::mem_fn(&DiskRange::size));
+  const auto choose_release_time = [&](const UsageByStartTime& usages, uint64_t capacity) {
+    // The times are rounded down.
+    return std::min(find_excess_time(usages, capacity / 2),
+                    previous.time - kMinQuarantineDuration - 1s);
+  };
+  const size_t max_count = get_max_entry_count(next);
+  const seconds spare_time =
+      choose_release_time(spare_sizes, is_blocking_admission(next, superblock) ? 0 : spare_size);
+  const seconds withheld_time = choose_release_time(withheld_counts, max_count);
+  std::erase_if(next.quarantine.withheld_ranges, [&](const WithheldRange& range) {
+    return range.start_time <= withheld_time || (range.start_time <= spare_time && is_spare(range));
+  });
+  start_moves_home(next.quarantine,
+                   std::max(spare_time, choose_release_time(redirection_counts, max_count)));
+  return next.quarantine != previous;
 }
 
 void finish_moves(View& next, const std::vector<DiskRange>& failed_ranges) {

@@ -6,18 +6,21 @@
 
 namespace rollfs {
 
+// Returns the padding before the backup superblock, and the tables of slots that were never used,
+// in the order of allocation.
+std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock);
+
 // If the list becomes too long, it also withholds the smallest gaps between the ranges.
 void withhold_ranges(View& next, std::span<const DiskRange> ranges);
 // Starts to move the sorted, disjoint `ranges` to spare space. Returns the parts that do not fit.
 std::vector<DiskRange> start_redirections(View& next, const Superblock& superblock,
                                           std::span<const DiskRange> ranges);
 
-// Returns the start time up to which entries are to be released: those that have expired and, if
-// `may_shorten`, the oldest ones while over half of a capacity is in use.
-std::chrono::seconds choose_release_time(const View& view, const Superblock& superblock,
-                                         bool may_shorten);
-// Drops the withheld ranges up to `release_time`, and starts to move such redirections home.
-void start_release(View& next, std::chrono::seconds release_time);
+// Drops the withheld ranges that have expired, and starts to move such redirections home.
+void release_expired_entries(View& next);
+// The same for the oldest entries that take a capacity of which over half is in use. Returns true
+// if there were any.
+bool release_excess_entries(View& next, const Superblock& superblock);
 
 // Completes the moves, except those that overlap the sorted, disjoint `failed_ranges`, which it
 // cancels. It withholds the spare space that either abandons, since a write to it may be pending.
