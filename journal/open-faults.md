@@ -146,7 +146,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Space
 
-- Stores to mapped holes and [some writes to preallocated blocks](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
+- Stores to mapped holes and [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills during the restart of a daemon, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).

@@ -8,7 +8,7 @@
 cannot be filled with zeros instead.
 
 **Fix.** A leaf with an unwritten extent keeps one entry free, so `fallocate` allocates the node. Leaves that an earlier
-release has filled, and writes that skip a MiB past the end, can still take nodes from the reserve.
+release has filled can still take nodes from the reserve. While it is low, a write that skips blocks past the end fills them afterward (`SkippedReservationTest`).
 
 **Cost.** Such a leaf splits one extent earlier.
 

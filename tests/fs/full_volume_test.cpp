@@ -104,5 +104,34 @@ TEST_P(FullVolumeChangeTest, OverwritesReservedWritesAndFreeingPunchesSucceed) {
   EXPECT_OK(get_node(0).write_data(large_file, 0, large_data));
 }
 
+using SkippedReservationTest = FullVolumeChangeTest;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SkippedReservationTest, testing::Values(0, 1));
+
+TEST_P(SkippedReservationTest, WritesThatSkipBlocksReservedPastTheEndKeepTheReserve) {
+  constexpr uint64_t kSize = 12 * kMiB;
+  start_cluster({.node_count = 1,
+                 .seed = GetParam(),
+                 .disk = {.size = kGiB},
+                 .format = 1 + (GetParam() % 2)});
+  const std::string large_data = generate_data(Filesystem::kMaxTransferSize, GetParam());
+  const InodeId large_file = require_value(get_node(0).create_file("/large"));
+  ASSERT_OK(get_node(0).write_data(large_file, 0, large_data));
+  filler_ = require_value(get_node(0).create_file("/filler"));
+  ASSERT_OK(
+      change_range(filler_, {.size = 460 * kMiB, .allocates_space = true, .extends_file = true}));
+  while (files_.size() < 32) {
+    files_.push_back({require_value(get_node(0).create_file(fmt::format("/{}", files_.size())))});
+    ASSERT_OK(change_range(files_.back().id, {.size = kSize, .allocates_space = true}));
+  }
+  drain_reserve();
+  for (const File& file : files_) {
+    for (uint64_t offset = kMiB; offset < kSize; offset += kMiB) {
+      ASSERT_OK(get_node(0).write_data(file.id, offset, "data"));
+    }
+  }
+  EXPECT_OK(get_node(0).write_data(large_file, 0, large_data));
+}
+
 }  // namespace
 }  // namespace rollfs

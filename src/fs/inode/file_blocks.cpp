@@ -233,6 +233,10 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   }
   const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
   InPlaceOverwrite overwrite;
+  if (is_reserve_low) {
+    overwrite.skipped_blocks = {divide_rounding_up(inode.get_fields().size, kBlockSize),
+                                chunk_begin};
+  }
   if (count_unreserved_holes(inode, layout) == 0) {
     overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(layout.written_count));
   }
@@ -292,14 +296,24 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
 }
 
 Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwrite) {
-  if (overwrite.parts.empty()) {
-    co_return {};
+  if (!overwrite.parts.empty()) {
+    CO_TRY(co_await move_blocks_back(inode, std::move(overwrite.parts)));
   }
+  overwrite.borrowed = {};
+  // They are within the file now, and filling them joins the extents around them.
+  if (const auto [begin, end] = overwrite.skipped_blocks; begin < end) {
+    CO_TRY(co_await inode.extents.load(begin, end));
+    CO_TRY(co_await fill_unwritten_extents(inode, begin, end));
+  }
+  co_return {};
+}
+
+Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts) {
   co_await space_.get_blocks().get_withheld_blocks().wait_for_min_duration();
   CO_TRY(co_await volume_.log.checkpoint());  // No replay needs the original blocks afterward.
   CO_TRY(co_await volume_.log.wait_for_capacity());
   count_probe("fs.overwrite_moved_back");
-  for (InPlaceOverwrite::Part& part : overwrite.parts) {
+  for (InPlaceOverwrite::Part& part : parts) {
     const OwnedRange& blocks = part.original_blocks;
     Extent extent{part.first_block, static_cast<uint32_t>(blocks.count), blocks.first};
     const bool has_checksums =
@@ -309,10 +323,9 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
     free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
     inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
   }
-  const InPlaceOverwrite::Part& last = overwrite.parts.back();
-  inode.extents.merge_nodes(overwrite.parts.front().first_block,
+  const InPlaceOverwrite::Part& last = parts.back();
+  inode.extents.merge_nodes(parts.front().first_block,
                             last.first_block + last.original_blocks.count);
-  overwrite.borrowed = {};
   co_return {};
 }
 

@@ -25,6 +25,8 @@ struct InPlaceOverwrite {
 
   BorrowedBlocks borrowed;
   std::vector<Part> parts;
+  // The blocks between the former end of the file and the write, if the reserve is low.
+  BlockInterval skipped_blocks;
 };
 
 struct StagingOptions {
@@ -156,6 +158,7 @@ class FileData : private LockHooks {
                             std::optional<InPlaceOverwrite>* overwrite = nullptr);
   Task<Result<InPlaceOverwrite>> overwrite_on_full_volume(Inode& inode, uint64_t first_block,
                                                           Buffer data);
+  Task<Result<>> move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts);
   Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
   Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout);
   void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation,
