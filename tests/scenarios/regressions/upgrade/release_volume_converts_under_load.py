@@ -62,6 +62,7 @@ def start_rollfs(*arguments: str) -> subprocess.Popen[str]:
 
 def convert_with_failure(cluster: Cluster, coordinator: int, observer: int) -> bool:
     """Returns false if the conversion has ended before the failure."""
+    daemon_id = cluster.get_status(coordinator)["pid"]
     command = start_rollfs("upgrade", "finalize", cluster.get_path(observer), "--format", "2")
     log_path = f"{cluster.directory}/logs/node-{coordinator}.log"
     try:
@@ -69,6 +70,7 @@ def convert_with_failure(cluster: Cluster, coordinator: int, observer: int) -> b
             time.sleep(0.01)
         while "--long" in sys.argv and cluster.get_status(observer)["conversion_percent"] < 30:
             time.sleep(0.1)
+        os.kill(daemon_id, signal.SIGSTOP)  # The next command takes a while to start.
         cluster.control_node(coordinator, "kill")
         print(command.communicate(timeout=200)[0], end="")
     finally:
