@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "membership/heartbeat_area.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -40,8 +41,11 @@ std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& 
   const auto newest = std::ranges::max_element(heartbeats, {}, [](const Heartbeat& heartbeat) {
     return std::pair(heartbeat.view_epoch, heartbeat.active_version.has_value());
   });
-  return newest != heartbeats.end() && newest->view_epoch > known_epoch ? newest->active_version
-                                                                        : std::nullopt;
+  if (newest == heartbeats.end() || newest->view_epoch <= known_epoch || !newest->active_version ||
+      !contains_version(kSupportedVersions, *newest->active_version)) {
+    return std::nullopt;
+  }
+  return newest->active_version;
 }
 
 // A node opens its log only after its first heartbeat is durable.
