@@ -10,6 +10,7 @@
 #include "fs/policy/cache_budget.h"
 #include "fs/shared_memory/shared_memory_recovery.h"
 #include "fs/space/slot_adopter.h"
+#include "fs/space/slot_repair.h"
 #include "fs/system/record_converter.h"
 #include "runtime/combinators.h"
 
@@ -56,7 +57,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CHECK(volume_.view != nullptr);
     files_.get_journal().attach_memory(scratch_memory_);  // A predecessor uses it until now.
     open_files_.restore_watches();
-    CO_TRY(co_await log_.open());
+    {
+      // Excludes convert_vacant_slots().
+      const LockGuard slot_guard = CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
+      CO_TRY(co_await log_.open());
+    }
     CO_TRY(co_await adopter_.start());
     space_.start();
     restored_space_guard_ = {};
@@ -104,7 +109,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return log_.checkpoint();
   }
 
-  Task<Result<>> convert_records() override { return converter_.convert_records(); }
+  Task<Result<>> convert_records() override {
+    CO_TRY(co_await convert_vacant_slots(volume_));
+    co_return co_await converter_.convert_records();
+  }
   Task<Result<uint32_t>> read_conversion_percent() override { return converter_.read_percent(); }
 
   Task<Result<>> stop() override {

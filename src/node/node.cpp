@@ -16,6 +16,7 @@
 #include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"
+#include "node/restored_disk.h"
 #include "node/superblock_refresh.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
@@ -373,6 +374,9 @@ class RejoiningNode final : public Node {
       CO_TRY(co_await resolve_listen_host());
       DiskSession disk = CO_TRY(co_await options_.open_disk());
       const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
+      if (last_error_ && last_error_->code == kErrorRestored) {
+        co_return co_await stop_restored_volume(environment_, *disk.device, superblock);
+      }
       CO_TRY(check_acl_support(superblock));
       if (!has_served_ && !options_.mount.adopts_device) {
         CO_TRY(co_await run_with_timeout(environment_.loop, kSuperblockTimeout,

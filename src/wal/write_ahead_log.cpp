@@ -3,8 +3,10 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "runtime/combinators.h"
 #include "wal/log_headers.h"
 #include "wal/log_opening.h"
+#include "wal/restore_detection.h"
 
 namespace rollfs {
 namespace {
@@ -604,7 +606,10 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   header.tail_position = head_position_;
   header.tail_sequence = next_sequence_;
   const auto sectors = std::views::values(unwritten_);
-  CO_TRY(co_await write_all_home({sectors.begin(), sectors.end()}));
+  std::vector<Task<Result<>>> steps;
+  steps.push_back(write_all_home({sectors.begin(), sectors.end()}));
+  steps.push_back(check_not_restored(location_, header_));
+  CO_TRY(co_await run_all(environment_.loop, std::move(steps)));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
   if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4) {
     count_probe("wal.log_full");

@@ -95,5 +95,22 @@ TEST_P(DamagedSlotTest, ColdStartRestoresTheSectorAfterACleanStop) {
   expect_usable_volume(1);
 }
 
+TEST_F(FilesystemTest, ConversionGivesVacantAndIdleSlotsTheirCopies) {
+  start_cluster({.format = 1});
+  ASSERT_OK(get_node(2).write_file("/file", "data"));
+  const SlotIndex vacant_slot = get_node(2).get_status().id.value().slot;
+  const SlotIndex idle_slot = get_node(1).get_status().id.value().slot;
+  ASSERT_OK(get_node(2).stop());
+  ASSERT_OK(get_node(0).run_task(get_node(0).get_daemon().enable_format_2()));
+  cluster_->advance_clock(20s);
+  const FreeSpace free_space = get_free_space(0);
+  const Superblock& superblock = cluster_->get_superblock();
+  for (const uint64_t offset : {superblock.get_slot_header_offset(vacant_slot), superblock.get_log_offset(idle_slot)}) {
+    cluster_->get_disk().write_image(offset, Bytes(superblock.sector_size));
+  }
+  kill_node(1);
+  EXPECT_EQ(get_free_space(0), free_space);
+}
+
 }  // namespace
 }  // namespace rollfs

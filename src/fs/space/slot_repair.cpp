@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "runtime/combinators.h"
 #include "wal/log_reader.h"
 
 namespace rollfs {
@@ -25,6 +26,28 @@ Task<Result<SlotHeader>> repair_header(const Volume& volume, SlotIndex slot) {
   CO_TRY(co_await volume.log.replace_damaged_sector(offset, MetadataType::kSlotHeader,
                                                     encode_slot_header(header)));
   co_return header;
+}
+
+// A member locks its slot before it opens the log, and converts that itself.
+Task<Result<>> convert_if_vacant(const Volume& volume, SlotIndex slot) {
+  if (slot == volume.slot) {
+    co_return {};
+  }
+  const Result<LockGuard> guard = co_await volume.lock(LockType::kSlot, slot, LockMode::kExclusive, LockQueueing::kTry);
+  if (!guard) {
+    // An adopter holds the lock only briefly.
+    co_return volume.view->find_member_in_slot(slot) != nullptr ? Result<>() : Failure(guard.error());
+  }
+  volume.locks.release_when_idle(make_lock_name(LockType::kSlot, slot));
+  const LogLocation log{volume.get_loop(), volume.disk, volume.superblock, slot};
+  const Result<StoredLogHeader> stored = co_await read_log_header(log);
+  if (!stored && stored.error().code != kErrorCorrupt) {
+    co_return Failure(stored.error());
+  }
+  if (stored && !stored->header.has_format_2() && stored->header.log_id == LogHeader::kClosed) {
+    CO_TRY(co_await close_log(log, stored->header));
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -90,6 +113,16 @@ Task<Result<>> repair_slot(const Volume& volume, SlotIndex slot) {
     }
   }
   co_return {};
+}
+
+Task<Result<>> convert_vacant_slots(const Volume& volume) {
+  constexpr size_t kMaxConcurrentSlotCount = 16;
+  std::vector<Task<Result<>>> conversions;
+  conversions.reserve(volume.superblock.slot_count);
+  for (SlotIndex slot = 0; slot < volume.superblock.slot_count; ++slot) {
+    conversions.push_back(convert_if_vacant(volume, slot));
+  }
+  return run_all(volume.get_loop(), std::move(conversions), kMaxConcurrentSlotCount);
 }
 
 }  // namespace rollfs

@@ -16,4 +16,7 @@ Task<Result<std::vector<Result<SlotHeader>>>> read_slot_headers(const Volume& vo
 // a sector may list pending names.
 Task<Result<>> repair_slot(const Volume& volume, SlotIndex slot);
 
+// For the conversion to format 2: gives each vacant slot the copies of its log and slot headers.
+Task<Result<>> convert_vacant_slots(const Volume& volume);
+
 }  // namespace rollfs
