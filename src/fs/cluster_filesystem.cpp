@@ -59,7 +59,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     open_files_.restore_watches();
     {
       // Excludes convert_vacant_slots().
-      const LockGuard slot_guard = CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
+      const LockGuard slot_guard =
+          CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
       CO_TRY(co_await log_.open());
     }
     CO_TRY(co_await adopter_.start());

@@ -13,7 +13,8 @@ Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& d
                                                                   const View& view);
 
 // Returns the active version of the newest view that `heartbeats` name, if one of them states it
-// and that view is later than `known_epoch`. Ignores an unknown version, which would block the repair.
+// and that view is later than `known_epoch`. Ignores an unknown version, which would block the
+// repair.
 std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& heartbeats,
                                                   uint64_t known_epoch);
 

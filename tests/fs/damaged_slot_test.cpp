@@ -105,7 +105,8 @@ TEST_F(FilesystemTest, ConversionGivesVacantAndIdleSlotsTheirCopies) {
   cluster_->advance_clock(20s);
   const FreeSpace free_space = get_free_space(0);
   const Superblock& superblock = cluster_->get_superblock();
-  for (const uint64_t offset : {superblock.get_slot_header_offset(vacant_slot), superblock.get_log_offset(idle_slot)}) {
+  for (const uint64_t offset :
+       {superblock.get_slot_header_offset(vacant_slot), superblock.get_log_offset(idle_slot)}) {
     cluster_->get_disk().write_image(offset, Bytes(superblock.sector_size));
   }
   kill_node(1);

@@ -33,13 +33,15 @@ TEST_F(RestoredDiskTest, NextCheckpointStopsAllNodesUntilARepair) {
 
   SimulatedProcess& tool = cluster_->get_tool_process();
   const auto device = cluster_->get_disk().open_device(tool);
-  ASSERT_OK(cluster_->get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
+  ASSERT_OK(
+      cluster_->get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
   ASSERT_OK(get_node(0).start());
   EXPECT_TRUE(has_content(get_node(0).read_file("/old"), "old"));
 }
 
 TEST_F(RestoredDiskTest, StaleLogHeaderAloneStopsNoNode) {
-  const uint64_t offset = cluster_->get_superblock().get_log_offset(get_node(1).get_status().id.value().slot);
+  const uint64_t offset =
+      cluster_->get_superblock().get_log_offset(get_node(1).get_status().id.value().slot);
   cluster_->get_disk().write_image(offset, ByteSpan(image_).subspan(offset, kBlockSize));
   ASSERT_OK(get_node(1).write_file("/later", "later"));
   cluster_->advance_clock(5s);

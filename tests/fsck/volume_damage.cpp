@@ -182,8 +182,11 @@ class DamageGenerator {
     }
     // The record can now be an inode, whose blocks belong to other files.
     if (has_valid_envelope && (type == "index" || type == "bucket" || type == "times")) {
-      const RecordNumber first = superblock_.get_first_unit(superblock_.get_group_of(UnitKind::kBlock, target.offset / kBlockSize), UnitKind::kRecord);
-      record.inodes.insert(first + ((target.offset - superblock_.get_record_offset(first)) / superblock_.sector_size));
+      const RecordNumber first = superblock_.get_first_unit(
+          superblock_.get_group_of(UnitKind::kBlock, target.offset / kBlockSize),
+          UnitKind::kRecord);
+      record.inodes.insert(first + ((target.offset - superblock_.get_record_offset(first)) /
+                                    superblock_.sector_size));
     }
     if (type.starts_with("log_")) {
       record.log_slots.insert(target.slot);

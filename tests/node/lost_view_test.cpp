@@ -1,7 +1,8 @@
 // A cold start after damage to the newest view record.
+#include "membership/lost_view.h"
+
 #include "format/view_codec.h"
 #include "fsck/repair.h"
-#include "membership/lost_view.h"
 #include "rpc/protocol_version.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
@@ -54,7 +55,8 @@ TEST(LostViewTest, KeepsItsProtocolVersion) {
 
 TEST(LostViewTest, IgnoresAnUnknownVersionInAHeartbeat) {
   EXPECT_EQ(find_later_version({{.view_epoch = 2, .active_version = kProtocol13}}, 1), kProtocol13);
-  EXPECT_FALSE(find_later_version({{.view_epoch = 2, .active_version = ProtocolVersion{15, 0}}}, 1));
+  EXPECT_FALSE(
+      find_later_version({{.view_epoch = 2, .active_version = ProtocolVersion{15, 0}}}, 1));
 }
 
 TEST(LostViewTest, RepairOfBothRecordsKeepsTheProtocolVersion) {

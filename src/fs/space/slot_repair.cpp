@@ -33,10 +33,12 @@ Task<Result<>> convert_if_vacant(const Volume& volume, SlotIndex slot) {
   if (slot == volume.slot) {
     co_return {};
   }
-  const Result<LockGuard> guard = co_await volume.lock(LockType::kSlot, slot, LockMode::kExclusive, LockQueueing::kTry);
+  const Result<LockGuard> guard =
+      co_await volume.lock(LockType::kSlot, slot, LockMode::kExclusive, LockQueueing::kTry);
   if (!guard) {
     // An adopter holds the lock only briefly.
-    co_return volume.view->find_member_in_slot(slot) != nullptr ? Result<>() : Failure(guard.error());
+    co_return volume.view->find_member_in_slot(slot) != nullptr ? Result<>()
+                                                                : Failure(guard.error());
   }
   volume.locks.release_when_idle(make_lock_name(LockType::kSlot, slot));
   const LogLocation log{volume.get_loop(), volume.disk, volume.superblock, slot};

@@ -18,11 +18,13 @@ Task<Result<LockGuard>> DiskFeatures::lock_superblock() {
 }
 
 Task<Result<>> DiskFeatures::repair_superblock() {
-  const std::optional<Error> damage = CO_TRY(co_await read_intact_superblock(disk_)).primary_damage;
-  if (!damage) {
+  const Superblock newest = CO_TRY(co_await read_intact_superblock(disk_)).superblock;
+  const Result<Superblock> primary = co_await read_superblock_copy(disk_, 0);
+  if (primary == newest) {
     co_return {};
   }
-  log_warning("restoring the superblock from its backup: {}", damage->to_string());
+  log_warning("restoring the superblock from its backup: {}",
+              primary ? "it is outdated" : primary.error().to_string());
   const LockGuard lock = CO_TRY(co_await lock_superblock());
   co_return co_await write_superblock(disk_, superblock_);
 }

@@ -29,7 +29,7 @@ class DiskFeatures {
   Task<Result<>> change_superblock(std::function<void(Superblock&)> change);
   // Adopts the flags that other nodes have set.
   Task<Result<>> refresh_flags();
-  // Overwrites the superblock with its backup if it is damaged.
+  // Overwrites the superblock with its backup if it is damaged or outdated.
   Task<Result<>> repair_superblock();
 
   // As in ClusterFilesystem. The second fails with EPERM if `target` cannot use the disk format.
