@@ -140,6 +140,7 @@ class Predecessor {
                             "rollfs " + hello.software_version + " is incompatible");
     }
     format_ = *format;
+    successor_release_ = hello.software_version;
     co_return {};
   }
 
@@ -191,7 +192,7 @@ class Predecessor {
       daemon_.get_node().resume();
       daemon_.get_session().resume();
     });
-    CO_TRY(co_await run_step(daemon_.get_session().suspend(), deadline,
+    CO_TRY(co_await run_step(daemon_.get_session().suspend(successor_release_), deadline,
                              "the running requests did not finish"));
     log_step("the requests have finished");
     CO_TRY(co_await run_step(daemon_.get_node().suspend(), deadline,
@@ -300,6 +301,7 @@ class Predecessor {
   EventLoop& loop_;
   int client_;
   std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
+  std::string successor_release_;
   uint32_t format_ = 0;
   Duration transfer_timeout_ = kTransferTimeout;
   std::shared_ptr<StateWriters> writers_;

@@ -59,8 +59,7 @@ fuse_lk_out encode_conflict(const std::optional<FileLock>& lock) {
 
 FileLockHandler::FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                                  LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
-                                 ProcessWatcher /*processes*/, RequestScheduler& scheduler,
-                                 MappingHooks mappings)
+                                 RequestScheduler& scheduler, MappingHooks mappings)
     : loop_(loop),
       channel_(channel),
       table_(table),

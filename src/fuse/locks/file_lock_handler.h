@@ -30,7 +30,7 @@ class FileLockHandler {
   // The timeout of `scheduler` does not apply to blocking requests.
   FileLockHandler(EventLoop& loop, FuseChannel channel, InodeTable& table,
                   LostLockBarrier& lost_locks, CloseBarrier& close_barrier,
-                  ProcessWatcher processes, RequestScheduler& scheduler, MappingHooks mappings);
+                  RequestScheduler& scheduler, MappingHooks mappings);
 
   // Starts the pending requests.
   void attach_manager(FileLockManager& manager);

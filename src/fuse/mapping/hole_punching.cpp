@@ -4,6 +4,7 @@
 // does not exclude faults. So a READ of such a page waits until the call has ended. But if the call
 // waits for that page, the READ must be served first, and a store to the page can then vanish.
 #include <linux/falloc.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/log.h"
@@ -20,6 +21,16 @@ constexpr Duration kPollInterval = 1ms;
 // After these times, the worse case is assumed.
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kScanTimeout = 5s;
+
+// After its call, the thread can wait for the same page in a fault.
+bool may_wait_in_hole_punch(uint32_t thread_id) {
+  if (!may_wait_for_page_lock(thread_id)) {
+    return false;
+  }
+  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+  return (call && (call->number == SYS_fallocate || call->is_i386)) ||
+         is_io_uring_worker(thread_id) || read_thread_file(thread_id, "syscall").empty();
+}
 
 }  // namespace
 
@@ -66,7 +77,7 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
   for (bool is_blocked = false; is_running() && !is_blocked;) {
     is_blocked = services_.loop.get_time() >= deadline ||
                  co_await call_on_worker(services_.workers,
-                                         std::bind_front(may_wait_for_page_lock, punch->thread_id));
+                                         std::bind_front(may_wait_in_hole_punch, punch->thread_id));
     co_await punch->end->wait_until(services_.loop.get_time() + kPollInterval);
   }
   // Readahead may fail. The kernel then requests only the page that a thread uses.

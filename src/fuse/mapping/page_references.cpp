@@ -28,12 +28,8 @@ std::optional<PagePipe> PagePipe::create() {
 
 std::optional<PageReference> PageReferences::add_pages(const PagePipe& source, size_t page_count,
                                                        size_t size) {
-  if (!cursor_ || !null_device_.is_valid()) {
-    cursor_ = PagePipe::create();
-    null_device_ = FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC));
-    if (!cursor_ || !null_device_.is_valid()) {
-      return std::nullopt;
-    }
+  if (!open_cursor()) {
+    return std::nullopt;
   }
   std::shared_ptr<const PagePipe> pipe = pipes_.empty() ? nullptr : pipes_.back().lock();
   if (!pipe || (last_page_count_ + page_count) * ::getpagesize() > PagePipe::kCapacity) {
@@ -54,6 +50,14 @@ std::optional<PageReference> PageReferences::add_pages(const PagePipe& source, s
   return PageReference{std::move(pipe), std::exchange(last_size_, last_size_ + size)};
 }
 
+bool PageReferences::open_cursor() {
+  if (!cursor_ || !null_device_.is_valid()) {
+    cursor_ = PagePipe::create();
+    null_device_ = FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+  }
+  return cursor_ && null_device_.is_valid();
+}
+
 bool PageReferences::skip_to(size_t position) {
   return cursor_ &&
          move_bytes(*cursor_, null_device_, position - std::exchange(cursor_position_, position));
@@ -64,7 +68,7 @@ bool PageReferences::read_page(const PageReference& page, MutableByteSpan conten
   if (page.pipe != cursor_source_ || page.position < cursor_position_ || end > cursor_end_) {
     end_reads();
   }
-  if (!cursor_) {
+  if (!open_cursor()) {
     return false;
   }
   if (!std::exchange(cursor_source_, page.pipe)) {

@@ -39,6 +39,7 @@ class PageReferences {
   std::shared_ptr<const PagePipe> take_excess_pipe(size_t max_count);
 
  private:
+  bool open_cursor();
   bool skip_to(size_t position);
 
   std::vector<std::weak_ptr<const PagePipe>> pipes_;  // The last one receives the pages.

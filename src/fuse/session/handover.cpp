@@ -33,7 +33,8 @@ Task<> KernelSession::restrict_caching() {
 void KernelSession::lift_caching_restriction() { metadata_cache_.lift_caching_restriction(); }
 
 // The successor inherits no writable page, so it needs neither their pins nor their reservations.
-Task<Result<>> KernelSession::suspend() {
+Task<Result<>> KernelSession::suspend(std::string successor_release) {
+  page_watcher_.set_can_pass_pages(::strverscmp(successor_release.c_str(), "1.3") >= 0);
   if (references_.is_restoring()) {
     co_return make_error(EBUSY, "some inodes in use have been unreadable since the rejoin");
   }
@@ -50,7 +51,7 @@ Task<Result<>> KernelSession::suspend() {
     co_await scheduler_.join();
     co_await sizes_.release_lookup_counts();
     co_await writable_pages_.flush_all();
-    co_await page_watcher_.release_all_files();
+    co_await page_watcher_.prepare_handover();
   }
   if (mode_ != Mode::kDraining) {
     co_return make_error(EBUSY, "the node is not serving");
@@ -59,6 +60,7 @@ Task<Result<>> KernelSession::suspend() {
   operations_->end_all_retries();
   pages_.set_suspended(true);
   mount_worker_.set_suspended(true);
+  page_watcher_.set_suspended(true);
   mapped_reads_.export_files(shared_state_.inodes_with_pages);
   file_locks_.suspend();
   co_return {};
@@ -71,6 +73,7 @@ void KernelSession::resume() {
   mode_ = Mode::kServing;
   resumed_.notify_all();
   pages_.set_suspended(false);
+  page_watcher_.set_suspended(false);
   mount_worker_.set_suspended(false);
   scheduler_.set_paused(false);
 }
@@ -101,6 +104,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
     writer.save_component(kResolvedNameSection, operations_->get_resolved_names());
   }
   failed_appends_.save_state(writer);
+  mapped_reads_.save_state(writer);
   if (reconciler_.has_suspects()) {
     writer.save_component(kSuspectSection, reconciler_);
   }
@@ -127,7 +131,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   reader.restore_component(kLostStoreSection, store_errors_);
   reader.restore_component(kPageSection, pages_);
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
-  mapped_reads_.import_files(shared_state_.inodes_with_pages);
+  mapped_reads_.restore_state(reader, shared_state_.inodes_with_pages);
   reader.restore_component(kNameSection, names_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);

@@ -11,7 +11,7 @@ bool needs_write_back_barrier(const SessionOptions& options) {
 
 KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                              SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
-                             std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher lock_owners,
+                             std::unique_ptr<PauseGuard> pause_guard,
                              ProcessWatcher lost_lock_holders)
     : loop_(reactor.get_environment().loop),
       channel_(channel),
@@ -63,8 +63,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                         metadata_cache_.get_name_pins(), mount_worker_}),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options_.device_number, table_, workers_, std::move(lost_lock_holders)),
-      file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, std::move(lock_owners),
-                  scheduler_,
+      file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, scheduler_,
                   {std::bind_front(&PageWatcher::flush_file, &page_watcher_),
                    std::bind_front(&WritablePages::may_be_mapped, &writable_pages_),
                    std::bind_front(&WritablePages::may_have_lost_stores, &writable_pages_),
@@ -117,12 +116,11 @@ Result<std::unique_ptr<FuseSession>> FuseSession::create(Reactor& reactor, FuseC
                                                          SessionOptions options) {
   std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(channel.get_descriptor()));
   std::unique_ptr<PauseGuard> pause_guard = TRY(PauseGuard::create());
-  ProcessWatcher lock_owners = TRY(ProcessWatcher::create(reactor));
   ProcessWatcher lost_lock_holders = TRY(ProcessWatcher::create(reactor));
   const bool has_mount = options.device_number != 0;
-  auto session = std::make_unique<KernelSession>(
-      reactor, channel, shared_state, std::move(options), std::move(watch), std::move(pause_guard),
-      std::move(lock_owners), std::move(lost_lock_holders));
+  auto session = std::make_unique<KernelSession>(reactor, channel, shared_state, std::move(options),
+                                                 std::move(watch), std::move(pause_guard),
+                                                 std::move(lost_lock_holders));
   if (has_mount) {
     TRY(session->start_worker());
   }

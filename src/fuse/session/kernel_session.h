@@ -28,8 +28,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
  public:
   KernelSession(Reactor& reactor, FuseChannel channel, SharedState& shared_state,
                 SessionOptions options, std::unique_ptr<DescriptorWatch> watch,
-                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher lock_owners,
-                ProcessWatcher lost_lock_holders);
+                std::unique_ptr<PauseGuard> pause_guard, ProcessWatcher lost_lock_holders);
 
   [[nodiscard]] TimePoint get_cache_expiry() const override {
     return metadata_cache_.get_cache_expiry();
@@ -66,7 +65,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // handover.cpp
   Task<> restrict_caching() override;
   void lift_caching_restriction() override;
-  Task<Result<>> suspend() override;
+  Task<Result<>> suspend(std::string successor_release) override;
   void resume() override;
   Result<> save_state(SnapshotWriter& writer) const override;
   Result<> restore_state(InodeTable table, SnapshotReader& reader) override;

@@ -1,4 +1,4 @@
-"""A live upgrade during a slow read from another mount into a mapping loses no data silently.
+"""A live upgrade during a slow read from another mount into a mapping loses no data.
 
 --control omits the upgrade.
 """
@@ -46,8 +46,8 @@ def main() -> int:
             try:
                 os.fsync(file.fileno())
             except OSError as error:
-                print(f"fsync has reported the loss: {error}")
-                return 0
+                print(f"fsync: expected success, actual {error}")
+                return 1
             count = read_file(remote_path).count(b"r")
     print(f"bytes of the read on another node after fsync: expected {SIZE}, actual {count}")
     return int(count != SIZE)
