@@ -8,11 +8,10 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed:** an attempt was run and removed | [`punch_discards_later_store`](bugs/punch_discards_later_store.md) |
-| **Failed in part:** a fix has made it rarer or narrower | [`rewrite_keeps_local_loss`](bugs/rewrite_keeps_local_loss.md), [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
+| **Failed in part:** a fix has made it rarer or narrower | [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
 | **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`upgrade_fails_intact_msync`](bugs/upgrade_fails_intact_msync.md), [`second_mapper_survives_loss`](bugs/second_mapper_survives_loss.md), [`rename_before_rejoin_publishes_loss`](bugs/rename_before_rejoin_publishes_loss.md), [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md) |
-| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md), [`rerun_with_old_time_flagged`](bugs/rerun_with_old_time_flagged.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md) |
+| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md) |
 
@@ -22,27 +21,23 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Lost or misplaced data
 
-- A read into a shared mapping can lose its data silently if the daemon neither [finds its buffer nor watches its pages](mapped-reads.md): before Linux 6.16,
-  without `CAP_SYS_ADMIN`, beyond 60 s, 64 MiB or 512 files, or [across a live upgrade](bugs/upgrade_loses_mapped_read.md). Watched data reaches other nodes up to 1 s late, and gives `EIO`
-  if a thread uses the buffer meanwhile.
+- A store to the punched bytes of a page that a concurrent hole punch covers in part can be zeroed [without an error](recorded-losses.md#hole-punches).
+- The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
+  [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
 - An io_uring write whose entry is overwritten takes [the flags of another](bugs/reused_entry_append_overwrites.md) with the same data.
   Queued appends still [give `EINTR`](bugs/queued_ring_append_eintr.md) with registered files or deep queues.
-- `msync`, `fsync` and `rename` can give a false `EIO` beside [untraced](bugs/untraced_read_false_eio.md) or [direct](bugs/direct_descriptor_false_eio.md) reads into other memory, if the pages are not watched.
-  That includes all after a live upgrade, and the error then refuses a return to 1.2.0.
-- The [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file with lost writes on [another node](bugs/remote_rename_publishes_loss.md), once the kernel has forgotten it, or after another node has [renamed it](bugs/moved_lost_file_blocks_rename.md).
-  Earlier releases drop the record of a loss, and whether a file counts as rewritten [depends on two clocks](bugs/paused_node_flags_rewritten_file.md). A process that exits without checking `close` learns nothing of it.
+- On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
+  A process that exits without checking `close` learns nothing of a loss.
 - An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
   So can one at the [upgrade from an earlier release](bugs/upgrade_zeroes_remote_appends.md).
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans. So can a new member in the 0.25 s before
   the claim reaches it, if no registered node is absent, as while the holder restores its references.
-- [`munmap` never waits](bugs/munmap_returns_before_commit.md) before Linux 6.16, nor [after a lapse of the lease](bugs/munmap_after_lease_lapse.md) if a descriptor is open or the daemon crashes.
-  An untraced `sendfile` can read the page that it waits for after that has become stale.
+- A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
+  An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_lapse.md) after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
 - A node of an earlier release, or one that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
-- A return from 1.2.0 to 1.1.1 [lifts the barrier](bugs/downgrade_lifts_lost_lock_barrier.md) against processes that lost a file lock. In 1.2.1 too, a child that such a
-  process forks later can store to a page that another process has faulted in, until its own first change ([file locks](file-locks.md)).
 
 ### Damage and repair
 
@@ -100,8 +95,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
 - An untraced change of a name that depends on supplementary groups [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
 - After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
-- The barrier after a lost lock [admits a child](bugs/lost_lock_holder_admitted.md) that a subreaper with a new descriptor adopts, and a holder with a [descriptor of 1.1.1](bugs/old_descriptor_escapes_barrier.md) if
-  its scan takes over 2 s. It bars a new job whose description it [cannot probe](bugs/new_job_barred_after_loss.md), as after `mlockall`.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file, and if that node failed before its call returned.
@@ -135,7 +128,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
 - A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
 - Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
-  An overwritten program [runs the new pages](bugs/reused_blocks_hide_overwrite.md) if the size, the blocks and either the time or the first MiB are the same.
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
 - If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other

@@ -19,6 +19,9 @@ commit, since that of a `link` includes the field. SQLite's index and LMDB's loc
 change nodes most often. A truncation to size 0 or a reporting `fsync` replaces an abandoned intent by a state, from which the
 rejoining node learns of it without a clock. Format 1 has no space for the field, and keeps the comparison of times.
 
+Two nodes took 200 turns at one page, with the default disk latency, on a machine with a load average of 68 on 32 cores. In three alternating
+runs, the median turn took 2.4 to 2.8 ms for a load on format 1, and 4.6 to 5.1 ms on format 2. A store took 5.0 to 5.5 ms and 6.6 to 7.6 ms.
+
 The plan also had a counter per inode that each description samples. The serial number in the file handle already is such a sample,
 and is part of the handover format, so it stayed. A failed write-back now reaches the inode at once instead of at the next rejoin.
 

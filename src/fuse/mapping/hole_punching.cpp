@@ -101,8 +101,8 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
   co_await scan->wait_until(services_.loop.get_time() + kScanTimeout);
   if (is_running() && *may_store) {
     count_probe("fuse.punched_page_served");
-    log_warning("a store to inode {} may be lost: offset {} was accessed during its hole punch",
-                id.number, range.begin);
+    log_warning("a store to inode {} may be lost: thread {} read [{}, {}) during its hole punch",
+                id.number, reader_id, range.begin, range.end);
     services_.errors.record_possible_loss(id);
     file.hole_punch.reset();
   }
