@@ -38,6 +38,9 @@ command timeout. NVMe has no such counter, and keeps the 1 s.
 That preemption made LIO wait for the writes of open sessions. It stalls the coordinator's heartbeats, so a write of 15 s deadlocked the target. In the first
 version of `late-data`, it also hung an ordinary unmount while the write was held. Format 2 omits it.
 
+The preemption of a failed coordinator waits too, for the writes of all nodes. In `san-test.sh slow-election`, no replay followed within 30 s. So on LIO, format 2 sends a plain PREEMPT.
+Other arrays keep PREEMPT AND ABORT, which can end a write however late it would be.
+
 ## When space is short
 
 | Option | Assessment |
@@ -46,11 +49,12 @@ version of `late-data`, it also hung an ordinary unmount while the write was hel
 | Wait for the expiry | An outage of up to an hour |
 | **End the oldest quarantines early, but none before 5 s** | Chosen. A longer minimum would add to the 28 s that two overlapping failures can take |
 
-The random simulation corrected two first guesses:
+The random simulation and a chaos run corrected three first guesses:
 
 | Guess | Failure | Now |
 |---|---|---|
 | The 5 s of withheld blocks count from the replay | A crash and a partition stalled an append on a full volume for 30.002 s | They count from the eviction |
+| 4,096 withheld ranges suffice | In a chaos run, each failure added 150 fragments, and quarantines ended after 78 s on a volume of 200 TB | Gaps of up to 1 MiB are withheld first |
 | One cutoff ends all old entries | The log of a directory split named 3.8 MiB of 4 KiB sectors, more than the spare space of a 1 GiB volume. That also released the withheld blocks, and a late write hit a file | Each capacity releases only the entries that use it |
 
 ## Preallocated blocks

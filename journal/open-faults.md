@@ -65,7 +65,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
-- LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, only the preemption of a coordinator waits.
+- LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
+- A replay waits for every member, and 5 s longer if the spare space is exhausted, which can take two overlapping failures past 30 s.
 - [Late writes](late-writes.md) are tolerated for only 5 s on a full volume or with little spare space, and not at all for metadata on format 1. These are not covered: a failover in under
   100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth and the
   replacement of a damaged unused record make; late writes to both copies of a view, a superblock or a live log entry; and a repeated heartbeat that hides a renewal in the second before a fencing.

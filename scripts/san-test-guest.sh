@@ -189,6 +189,8 @@ unmount_volume() {
   wait_until has_daemon_exited
 }
 
+write_marked_file() { yes LATE | dd of=/mnt/late bs=64k count=1 iflag=fullblock conv=fsync; }
+
 # Writes more than the pools of two nodes hold.
 write_numbered_files() {
   local index

@@ -447,7 +447,7 @@ run_late_data() {
   local index
   create_late_write_cluster connect_iscsi
   echo data >"$directory/hold"
-  start_job 1 'yes LATE | dd of=/mnt/late bs=64k count=1 iflag=fullblock conv=fsync' >/dev/null
+  start_job 1 write_marked_file >/dev/null
   wait_until 30 test -e "$directory/held"
   run_on 1 block_first_portal >/dev/null
   wait_until 60 has_replayed_log
@@ -497,6 +497,25 @@ run_late_home() {
   wait_until 120 is_cluster_complete
   run_on_nodes unmount_volume
   check_unmounted_volume 'xargs </mnt/file' 'first second third'
+}
+
+# The coordinator stops while the backing store holds a write of another node. A preemption that
+# waited for that write would be preempted in turn, which deadlocks LIO.
+run_slow_election() {
+  local job
+  create_late_write_cluster connect_iscsi
+  run_on 1 'echo 120 >/sys/block/sda/device/timeout' >/dev/null
+  echo data >"$directory/hold"
+  job=$(start_job 1 write_marked_file)
+  wait_until 30 test -e "$directory/held"
+  kill -STOP "${pids[2]}"
+  wait_until 30 has_replayed_log
+  release_write
+  kill -CONT "${pids[2]}"
+  wait_for_job "$job" >/dev/null || fail "the write of guest 1 failed"
+  wait_until 60 is_cluster_complete
+  run_on_nodes unmount_volume
+  check_unmounted_volume 'head -n 1 /mnt/late' LATE
 }
 
 # Reports a verdict for each case, also after a failure.
@@ -648,8 +667,8 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write late-writes stale-key failed-path offline \
-  cloned-host volatile-cache nfs fuse-test tgt nvmet
+(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write late-writes slow-election stale-key \
+  failed-path offline cloned-host volatile-cache nfs fuse-test tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"
 done

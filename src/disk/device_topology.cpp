@@ -176,6 +176,17 @@ uint64_t read_device_identity(const std::filesystem::path& directory) {
   return identity;
 }
 
+bool is_lio_device(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end; entry != end;
+       entry.increment(error)) {
+    if (is_lio_device(entry->path())) {
+      return true;
+    }
+  }
+  return read_attribute(directory / "device/wwid").starts_with("naa.6001405");
+}
+
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
   const std::filesystem::path directory = get_sysfs_directory(device_number);
   return create_multipath_port(

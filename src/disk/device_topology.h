@@ -34,6 +34,9 @@ PathErrors read_path_errors(const std::filesystem::path& directory);
 // See BlockDevice::get_identity(). A multipath map has the identity of its paths.
 uint64_t read_device_identity(const std::filesystem::path& directory);
 
+// True if the identifier of the device, or of one of its paths, has the default prefix of LIO.
+bool is_lio_device(const std::filesystem::path& directory);
+
 // Performs no I/O: the port looks up and opens the paths for each command.
 std::unique_ptr<ReservationPort> create_device_port(dev_t device_number);
 

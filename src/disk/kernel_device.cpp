@@ -97,11 +97,7 @@ class KernelDevice final : public BlockDevice {
 
   Task<Result<>> preempt_and_abort(ReservationKey victim) override {
     const bool is_scsi = CO_TRY(co_await read_state(&ReservationPort::is_scsi_device));
-    const KeyCommand command = [aborts_all = is_scsi && !tolerates_late_writes_, victim](
-                                   ReservationPort& port, ReservationKey key) {
-      return aborts_all ? preempt_and_abort_all(port, key, victim)
-                        : port.preempt_and_abort(key, victim);
-    };
+    const KeyCommand command = choose_preemption(is_scsi, victim);
     if (!is_scsi) {
       co_return co_await change_reservation(command);
     }
@@ -156,6 +152,18 @@ class KernelDevice final : public BlockDevice {
 
  private:
   using KeyCommand = std::function<Result<>(ReservationPort&, ReservationKey)>;
+
+  // LIO deadlocks if a preemption waits for a write until its issuer is deposed.
+  [[nodiscard]] KeyCommand choose_preemption(bool is_scsi, ReservationKey victim) const {
+    return [is_scsi, victim, must_wait = !tolerates_late_writes_, number = parts_.device_number](
+               ReservationPort& port, ReservationKey key) {
+      if (is_scsi && must_wait) {
+        return preempt_and_abort_all(port, key, victim);
+      }
+      return is_lio_device(get_sysfs_directory(number)) ? port.preempt(key, victim)
+                                                        : port.preempt_and_abort(key, victim);
+    };
+  }
 
   Result<> check_range(uint64_t offset, uint64_t size, uint64_t max_size) {
     const auto is_within_device = [&] { return size <= size_ && offset <= size_ - size; };

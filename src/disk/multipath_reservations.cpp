@@ -148,6 +148,11 @@ class MultipathPort final : public ReservationPort {
     return call_any_path(&ReservationPort::preempt_and_abort, key, victim);
   }
 
+  Result<> preempt(ReservationKey key, ReservationKey victim) override {
+    has_preempted_ = true;
+    return call_any_path(&ReservationPort::preempt, key, victim);
+  }
+
   Result<std::vector<ReservationKey>> read_keys() override {
     return call_any_path(&ReservationPort::read_keys);
   }

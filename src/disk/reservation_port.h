@@ -34,6 +34,10 @@ class ReservationPort {
   virtual Result<> unregister_key(ReservationKey key) = 0;
   virtual Result<> reserve(ReservationKey key) = 0;
   virtual Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) = 0;
+  // The same, but the device need not wait for the commands of `victim`.
+  virtual Result<> preempt(ReservationKey key, ReservationKey victim) {
+    return preempt_and_abort(key, victim);
+  }
 
   // Lists a key once for each path on which it is registered.
   virtual Result<std::vector<ReservationKey>> read_keys() = 0;

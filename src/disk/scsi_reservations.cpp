@@ -54,6 +54,7 @@ enum class InAction : uint8_t {
 enum class OutAction : uint8_t {
   kRegister = 0,
   kReserve = 1,
+  kPreempt = 4,
   kPreemptAndAbort = 5,
   kRegisterIgnoringKey = 6,
 };
@@ -228,6 +229,11 @@ class ScsiPort final : public ReservationPort {
   Result<> preempt_and_abort(ReservationKey key, ReservationKey victim) override {
     return execute_out(kPreemptionName,
                        {.action = OutAction::kPreemptAndAbort, .type = kTypeRegistrantsOnly},
+                       {.key = key, .action_key = victim});
+  }
+
+  Result<> preempt(ReservationKey key, ReservationKey victim) override {
+    return execute_out("PREEMPT", {.action = OutAction::kPreempt, .type = kTypeRegistrantsOnly},
                        {.key = key, .action_key = victim});
   }
 

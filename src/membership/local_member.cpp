@@ -160,9 +160,7 @@ void LocalMember::set_view(ViewPointer view) {
   committed_epoch_ = std::max(committed_epoch_, view_->epoch);
   context_.monitor.drop_departed_nodes(*view_);
   context_.volume_disk.set_redirections(view_->quarantine.redirections);
-  if (context_.superblock.has_format_2) {
-    context_.disk.tolerate_late_writes();
-  }
+  context_.update_late_write_tolerance();
   std::vector<PeerAddress> peers;
   peers.reserve(view_->members.size());
   for (const Member& member : view_->members) {

@@ -33,6 +33,7 @@ class Membership::Incarnation {
 
   Task<Result<>> join() {
     CHECK(!member_);
+    context_.update_late_write_tolerance();
     const Admission admission = CO_TRY(co_await obtain_admission(context_));
     const TimePoint deadline = context_.loop.get_time() + context_.options.join_timeout;
     create_member(admission);

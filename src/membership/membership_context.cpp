@@ -2,6 +2,12 @@
 
 namespace rollfs {
 
+void MembershipContext::update_late_write_tolerance() const {
+  if (superblock.has_format_2) {
+    disk.tolerate_late_writes();
+  }
+}
+
 Task<> MembershipContext::quarantine_ranges(std::vector<DiskRange> ranges) const {
   std::vector<DiskRange> withheld_ranges;
   std::vector<DiskRange> redirected_ranges;

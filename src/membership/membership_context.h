@@ -27,6 +27,8 @@ struct MembershipContext {
   RedirectingDevice volume_disk{loop, disk,
                                 [this](DiskRange range) { return quarantine_ranges({range}); }};
 
+  // Tells the disk once the volume has format 2.
+  void update_late_write_tolerance() const;
   // See Membership::quarantine_ranges().
   [[nodiscard]] Task<> quarantine_ranges(std::vector<DiskRange> ranges) const;
 };

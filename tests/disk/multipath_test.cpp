@@ -285,6 +285,14 @@ TEST_F(DeviceTopologyTest, ReadsTheErrorCountersAndTheShortestTimeoutOfAllPaths)
   EXPECT_EQ(read_path_errors(root_ / "nvme0n1").command_timeout, 1s);
 }
 
+TEST_F(DeviceTopologyTest, RecognizesLioByItsIdentifier) {
+  write_attribute("sda/device/wwid", "naa.6001405fa0000000000000000000000");
+  write_attribute("sdb/device/wwid", "naa.600a0980383030");
+  add_map("mpath-3600", {"sda"});
+  EXPECT_TRUE(is_lio_device(root_ / "dm-0"));
+  EXPECT_FALSE(is_lio_device(root_ / "sdb"));
+}
+
 TEST_F(DeviceTopologyTest, MarksThePathsThatTheMapHasFailed) {
   for (const auto& [name, number] : {std::pair("sda", "8:0"), {"sdb", "68:0"}}) {
     add_scsi_disk(name, "running");

@@ -11,6 +11,7 @@ namespace {
 using std::chrono::seconds;
 
 constexpr size_t kMaxEntryCount = 4096;  // Of each list.
+constexpr uint64_t kMaxSmallGapSize = kMiB;
 
 // The two lists take at most half of the rest of the view record.
 size_t get_max_entry_count(const View& view) {
@@ -77,13 +78,17 @@ void join_neighbors(std::vector<WithheldRange>& ranges, Predicate should_join) {
   ranges = std::move(joined);
 }
 
-void fill_smallest_gaps(std::vector<WithheldRange>& ranges, size_t gap_count) {
+// Fills the smallest gaps of up to `max_gap_size`, until `max_count` ranges remain.
+void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count, uint64_t max_gap_size) {
+  if (ranges.size() <= max_count) {
+    return;
+  }
   std::vector<uint64_t> gap_sizes;
   for (size_t index = 1; index < ranges.size(); ++index) {
     gap_sizes.push_back(ranges[index].offset - ranges[index - 1].get_end());
   }
   std::ranges::sort(gap_sizes);
-  const uint64_t max_gap_size = gap_sizes[gap_count - 1];
+  max_gap_size = std::min(max_gap_size, gap_sizes[ranges.size() - max_count - 1]);
   join_neighbors(ranges, [&](const DiskRange& left, const DiskRange& right) {
     return right.offset - left.get_end() <= max_gap_size;
   });
@@ -143,9 +148,9 @@ void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
     return left.get_end() > right.offset ||
            (left.get_end() == right.offset && left.start_time == right.start_time);
   });
-  if (withheld.size() > max_count) {
-    fill_smallest_gaps(withheld, withheld.size() - max_count);
-  }
+  // The pool of one node can have hundreds of fragments, which would soon force an early release.
+  fill_gaps(withheld, divide_rounding_up(max_count, 4), kMaxSmallGapSize);
+  fill_gaps(withheld, max_count, UINT64_MAX);
 }
 
 std::vector<DiskRange> start_redirections(View& next, const Superblock& superblock,
