@@ -43,5 +43,23 @@ TEST_F(DamagedLogTest, CallsFailOnEveryNodeUntilTheLogIsReplayed) {
   EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, 3), "new"));
 }
 
+// Slots 0 and 4 have the same home group. Format 2 would also notice the stale bitmap by its
+// header.
+TEST_F(FilesystemTest, ReplayPutsNoFirstVersionOverAZeroedBitmap) {
+  start_cluster({.node_count = 5, .disk = {.size = 64 * kMiB}, .format = 1});
+  expects_clean_volume_ = false;
+  ASSERT_OK(get_node(0).write_file("/first", "first"));
+  ASSERT_OK(get_node(4).write_file("/second", "second"));
+  cluster_->kill_all_nodes();
+  cluster_->advance_clock(10ms);
+  const Superblock& superblock = cluster_->get_superblock();
+  const uint64_t offset = superblock.get_bitmap_offset(0, UnitKind::kBlock, 0);
+  const Bytes zeros(superblock.sector_size);
+  cluster_->get_disk().write_image(offset, zeros);
+  ASSERT_OK(get_node(0).start());
+  EXPECT_TRUE(cluster_->get_disk().read_image(offset, zeros.size()) == zeros);
+  EXPECT_TRUE(has_content(get_node(0).read_file("/second"), "second"));
+}
+
 }  // namespace
 }  // namespace rollfs
