@@ -65,4 +65,19 @@ On a shared machine with 32 cores and a load average of 50 to 140, alternating w
 | The same with 100 GB, whose logs have 1 MiB | 4.452, 4.453, 4.415 | 4.455, 4.427, 4.406 |
 | Messages per scratch file, 200 TB | 6.489, 6.453, 6.534, 6.473 | 6.458, 6.520, 6.475, 6.465 |
 
-These runs precede the read at each checkpoint.
+With the read at each checkpoint, and with the quarantine of late writes, at a load average of 45 to 105:
+
+| | Format 2 | 1.2.1 |
+|---|---|---|
+| Extending writes of 4 KiB per second | 1,136, 1,145, 1,099 | 597, 674, 700 |
+| Overwrites | 929, 1,110, 1,006 | 633, 649, 676 |
+| Disk commands per scratch file, 200 TB | 4.431, 4.422, 4.428 | 4.414, 4.428, 4.399 |
+| The same with 100 GB | 4.479, 4.460, 4.464 | 4.444, 4.437, 4.430 |
+| Messages per scratch file, 200 TB | 6.494, 6.509, 6.454 | 6.449, 6.490, 6.538 |
+
+The target of 1,150 writes per second was met in two of seven runs. It has not been measured on an idle machine.
+
+## Wrong guesses
+
+- The repair first trusted any protocol version in a heartbeat. `RandomDamageTest` with seed 265 gave one version 15.0, which blocked both the repair and the cold start.
+- Once mounts used the backup superblock, an interrupted `mkfs` left a mountable volume. `mkfs` now erases the old backup first. Erasing every possible backup offset destroyed a second log header.
