@@ -60,6 +60,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [mapped-reads](mapped-reads.md): AIO and io_uring reads into a mapping, and why other mounts cannot be covered
 - [shared-mappings](shared-mappings.md): The replaced design of 1.1, and reads into a mapping
 - [request-scheduling](request-scheduling.md): Requests across rejoins, disk outages, signals and the memory limit
+- [interrupted-calls](interrupted-calls.md): A change that a rejoin interrupts takes effect exactly once
 - [daemon-restart](daemon-restart.md): The supervisor restarts a crashed daemon under its mount
 
 ## Membership, network and disk

@@ -33,7 +33,7 @@ descriptor of each log writer, although its writes are durable by default.
 
 ## Requests in flight
 
-A resent request that is repeatable is executed again, and any other fails with `EIO` after the rejoin. The new
+A resent request that is repeatable is executed again, and a change [is finished once](interrupted-calls.md). The new
 daemon joins only after the old lease, so a forwarded write cannot follow its own failure. If a resent request is
 running at the next crash it may be the cause, and the next daemon fails all resent requests.
 

@@ -54,6 +54,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Failures and rejoins
 
+- An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
+  reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
+  So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
+- A finished `chown` or `chmod` does not repeat its update of the other nodes' kernels, nor a directory rename its wait for them. No test covers either.
+- After a rejoin, `linkat` of an `O_TMPFILE` file gives `ENOENT`, because another node can have adopted its table entry.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
@@ -141,7 +146,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 - Stores to mapped holes and [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
-- If the volume first fills during the restart of a daemon, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
+- If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - `statfs` omits the blocks that are reserved for mapped holes until they are written.

@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "daemon/daemon.h"
+#include "node/control/control_socket.h"
 
 namespace rollfs {
 namespace {
@@ -11,6 +12,12 @@ constexpr Duration kExitPollInterval = 10ms;
 // Exceeds a rejoin, which ends the wait of a blocked thread without any error.
 constexpr Duration kExitTimeout = 10s;
 constexpr Duration kListenerRetryDelay = 1s;
+
+// The control socket is in the same descriptor table as the port and the claim of the disk.
+bool may_hold_descriptors(const std::filesystem::path& mountpoint) {
+  const Result<FileDescriptor> connection = connect_to_control_listener(mountpoint);
+  return connection || connection.error().code != ECONNREFUSED;
+}
 
 }  // namespace
 
@@ -102,14 +109,15 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
   return daemon->run();
 }
 
-// A crashed daemon keeps its sockets and its claim of the disk while one of its threads is blocked
-// in an invalidation. That waits for a call, which waits for a rejoin, which may need those.
+// A crashed daemon keeps its sockets and its claim of the disk while a thread that shares them
+// is blocked. That waits for a call, which waits for a rejoin, which may need those.
 Task<> Daemon::wait_for_crashed_daemons() {
   const TimePoint deadline = loop_.get_time() + kExitTimeout;
   bool is_overdue = false;
   for (const pid_t process_id : crashed_process_ids_) {
     while (::kill(process_id, 0) == 0) {
-      if (loop_.get_time() >= deadline && node_->find_incarnation() == nullptr) {
+      if (loop_.get_time() >= deadline && node_->find_incarnation() == nullptr &&
+          may_hold_descriptors(context_.mountpoint)) {
         if (!std::exchange(is_overdue, true)) {
           log_warning("failing the waiting calls, which block the exit of process {}", process_id);
         }

@@ -37,6 +37,16 @@ TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
             (ForwardingMessage{kProtocol12, reply}));
 }
 
+TEST(ForwardingCodecTest, QueryMatchesTheGoldenBytesAndNeedsProtocol13) {
+  const WriteRequest query{.id = 1, .file = {11, 12}, .deadline = TimePoint(1s), .is_query = true};
+  const Bytes bytes = parse_hex(
+      "0100 0300 01 0100000000000000 0000000000000000 00000000 00ca9a3b00000000"
+      "0b00000000000000 0c000000 0000000000000000 08 00000000");
+  EXPECT_EQ(encode_forwarding_message(kProtocol13, query), bytes);
+  EXPECT_EQ(decode_forwarding_message(bytes), (ForwardingMessage{kProtocol13, query}));
+  EXPECT_FALSE(decode_forwarding_message(encode_forwarding_message(kProtocol12, query)));
+}
+
 TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytes) {
   const ReadRequest request{.id = 1, .file = {11, 12}, .offset = 4096, .size = 2};
   const ReadReply reply{.id = 1, .inode = {std::byte{5}}, .data = parse_hex("6162")};

@@ -65,6 +65,7 @@ std::vector<ForwardingMessage> list_forwarding_samples(InodeId file) {
                              .acknowledged_ids = {2},
                              .data = Bytes(3)};
   return {{kSampleVersion, request},
+          {kSampleVersion, WriteRequest{.id = 1, .file = file, .is_query = true}},
           {kSampleVersion, WriteReply{1, WriteOutcome::kStale, true, file}}};
 }
 

@@ -32,6 +32,8 @@ def main() -> int:
         caller.join(1)
         arguments = ("node", "evict", cluster.get_path(0), statuses[node]["name"])
         cluster.controller.apply(run_rollfs, arguments)
+        caller.kill()  # Otherwise the rejoin would finish its call.
+        caller.join()
         os.makedirs(cluster.get_path(0, "job/frames"), exist_ok=True)
         cluster.control_node(node, "reconnect-disk")
         cluster.wait_until_healthy()

@@ -15,6 +15,7 @@ from multiprocessing.synchronize import Event
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, write_file
 
 RECORD_SIZE, OUTAGE_DURATION_S = 16, 18
+APPEND_FLAGS = (0, os.RWF_APPEND)  # 0 uses O_APPEND.
 
 
 def change_names(directory: str) -> None:
@@ -62,12 +63,12 @@ def repeat_step(run_step: Callable[[str], None], directory: str, stop_event: Eve
         run_step(directory)
 
 
-def append_records(path: str, node: int, stop_event: Event) -> None:
+def append_records(path: str, node: int, flags: int, stop_event: Event) -> None:
     expected = []
-    with open(path, "ab", 0) as file:
+    with open(path, "r+b" if flags else "ab", 0) as file:
         for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
             expected.append(f"{node} {index:0{RECORD_SIZE - 3}}\n".encode())
-            file.write(expected[-1])
+            os.pwritev(file.fileno(), [expected[-1]], -1, flags)
     lines = read_file(path).splitlines(keepends=True)
     assert [line for line in lines if line.startswith(b"%d " % node)] == expected
 
@@ -87,11 +88,13 @@ def inject_faults(cluster: Cluster) -> None:
 
 def main() -> int:
     with Cluster(3, arguments=("-o", "hard")) as cluster:
-        write_file(cluster.get_path(0, "log"), b"")
+        for flags in APPEND_FLAGS:
+            write_file(cluster.get_path(0, f"log{flags}"), b"")
         stop_event = multiprocessing.Event()
         jobs: list[tuple[Callable[..., None], tuple[object, ...]]] = []
         for node in range(3):
-            jobs.append((append_records, (cluster.get_path(node, "log"), node)))
+            for flags in APPEND_FLAGS:
+                jobs.append((append_records, (cluster.get_path(node, f"log{flags}"), node, flags)))
             for step in (change_names, change_data, change_attributes, use_scratch_file):
                 jobs.append((repeat_step, (step, cluster.get_path(node, f"{step.__name__}{node}"))))
         processes = [

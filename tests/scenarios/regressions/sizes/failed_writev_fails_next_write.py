@@ -1,11 +1,10 @@
 """The write after a small writev that has itself returned EIO succeeds.
 
-Node 1 loses the disk during the writev, and rejoins.
+Node 1 loses the disk until the writev times out, and rejoins.
 """
 
 import errno
 import os
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import ControlledCluster, exit_with_verdict
@@ -18,11 +17,9 @@ def main() -> int:
         os.fsync(descriptor)
         cluster.control_node(1, "disconnect-disk")
         write = executor.submit(os.writev, descriptor, [b"x" * 8192, b"\n"])
-        while not (status := cluster.get_status(0)) or len(status["members"]) == 3:
-            time.sleep(0.2)
+        failure = write.exception()
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
-        failure = write.exception()
         assert isinstance(failure, OSError) and failure.errno == errno.EIO, f"failure={failure}"
         try:
             os.write(descriptor, b"last\n")
