@@ -1,6 +1,9 @@
 // The conversion of a mounted volume to disk format 2.
 #include "format/group.h"
+#include "fs/damage/scrubber.h"
 #include "fs/damage_fixture.h"
+#include "fsck/repair.h"
+#include "node/incarnation.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -274,6 +277,42 @@ TEST_P(FormatConversionTest, ContinuesIfItsNodeFailsBeforeItTellsTheOthers) {
   }
   victim.kill();
   expect_complete_conversion(coordinator);
+}
+
+TEST_P(FormatConversionTest, RestartsAfterItsCursorIsDamagedOrErasedByARepair) {
+  create_volume(150, 1);
+  get_disk().set_latency(10ms, 1ms);
+  ASSERT_OK(enable_format_2(0));
+  ASSERT_TRUE(
+      cluster_->wait_until([&] { return get_node(0).get_status().conversion_percent > 0; }, 60s));
+  const size_t coordinator = find_coordinator();
+  ASSERT_OK(get_node(coordinator).stop());
+  ASSERT_OK(cluster_->run_fsck());
+  ASSERT_FALSE(is_converted());
+  get_disk().set_latency(200us, 200us);
+  damage_record(kSystemRecord);
+  const bool repairs = GetParam() % 2 == 0;
+  if (repairs) {
+    SimulatedProcess& tool = cluster_->get_tool_process();
+    const auto device = get_disk().open_device(tool);
+    ASSERT_OK(cluster_->get_simulator().run_task(
+        tool, repair_volume(tool.get_environment(), *device, {}, {})));
+  }
+  ASSERT_OK(cluster_->start_all_nodes());
+  expect_complete_conversion();
+  EXPECT_EQ(stop_and_check_volume().leaked_block_count, repairs ? 0 : 1);
+}
+
+TEST_P(FormatConversionTest, NoNodeReportsUnverifiedDataAfterAScrubHasAddedChecksums) {
+  create_volume(3, 2);
+  ASSERT_OK(enable_format_2(0));
+  expect_complete_conversion();
+  Scrubber& scrubber = get_node(1).get_daemon().find_incarnation()->get_filesystem().get_scrubber();
+  ASSERT_OK(get_node(1).run_task(scrubber.start_scrub({.adds_checksums = true})));
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    EXPECT_TRUE(cluster_->wait_until(
+        [&] { return !get_node(index).get_status().has_unverified_data; }, 60s));
+  }
 }
 
 TEST_P(FormatConversionTest, SkipsDamagedInodesAndDirectories) {

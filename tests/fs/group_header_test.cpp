@@ -1,6 +1,8 @@
 // Damage and lost writes in the header and the bitmaps of an allocation group.
 #include "format/group.h"
+#include "fs/damage/scrubber.h"
 #include "fs/damage_fixture.h"
+#include "node/incarnation.h"
 
 namespace rollfs {
 namespace {
@@ -79,6 +81,18 @@ TEST_F(GroupHeaderTest, ReplayUpdatesARestoredHeader) {
   ASSERT_OK(get_node(0).write_file("/new", data_));
   crash_and_restart_cluster();
   EXPECT_EQ(probes_.get_count("fs.group_header_restored"), 1);
+}
+
+TEST_F(GroupHeaderTest, ScrubTurnsAStaleBitmapIntoALeak) {
+  lose_writes(get_bitmap_offset());
+  ASSERT_OK(get_node(0).start());
+  Scrubber& scrubber = get_node(0).get_daemon().find_incarnation()->get_filesystem().get_scrubber();
+  ASSERT_OK(get_node(0).run_task(scrubber.start_scrub({.repairs = true})));
+  cluster_->advance_clock(60s);
+  EXPECT_THAT(stop_and_check_volume().problems, testing::Each(testing::HasSubstr("leaked blocks")));
+  const ProbeCounter probes;
+  expect_new_file_to_spare_old_one();
+  EXPECT_EQ(probes.get_count("fs.stale_bitmap_detected"), 0);
 }
 
 TEST_F(GroupHeaderTest, FilesGetEveryRecordThatStatfsReportsButNoCopy) {
