@@ -49,12 +49,13 @@ Other arrays keep PREEMPT AND ABORT, which can end a write however late it would
 | Wait for the expiry | An outage of up to an hour |
 | **End the oldest quarantines early, but none before 5 s** | Chosen. A longer minimum would add to the 28 s that two overlapping failures can take |
 
-The random simulation and a chaos run corrected three first guesses:
+The random simulation and a chaos run corrected four first guesses:
 
 | Guess | Failure | Now |
 |---|---|---|
 | The 5 s of withheld blocks count from the replay | A crash and a partition stalled an append on a full volume for 30.002 s | They count from the eviction |
 | 4,096 withheld ranges suffice | In a chaos run, each failure added 150 fragments, and quarantines ended after 78 s on a volume of 200 TB | Gaps of up to 1 MiB are withheld first |
+| A cold start has no members to wait for | Its replays run in parallel. One wrote a slot header while it was copied for another, and that write was lost | A move also waits for the commands of the cold start |
 | One cutoff ends all old entries | The log of a directory split named 3.8 MiB of 4 KiB sectors, more than the spare space of a 1 GiB volume. That also released the withheld blocks, and a late write hit a file | Each capacity releases only the entries that use it |
 
 ## Preallocated blocks

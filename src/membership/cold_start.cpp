@@ -77,6 +77,14 @@ class VolumeRecovery {
     co_await change_committed_.wait();
   }
 
+  // One replay can be writing to a range that is moved for another.
+  Task<> wait_for_own_commands() {
+    while (context_.volume_disk.is_accessing_moving_range()) {
+      count_probe("quarantine.cold_start_waited");
+      co_await sleep_for(context_.loop, 1ms);
+    }
+  }
+
   Task<Result<>> recover_slots(std::vector<PendingRecovery> recoveries) {
     EventLoop& loop = context_.loop;
     // Fencing all before replaying any also stops the earlier replayers.
@@ -93,7 +101,7 @@ class VolumeRecovery {
     QuarantineKeeper keeper(loop, context_.disk, context_.superblock,
                             {.get_view = [this]() -> const View& { return view_; },
                              .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
-                             .wait_for_members = []() -> Task<> { co_return; },
+                             .wait_for_members = [this] { return wait_for_own_commands(); },
                              .is_disk_working = [] { return false; }});
     context_.request_quarantine = [&](QuarantineRequest request) {
       return keeper.execute_request(std::move(request), fencing_time);

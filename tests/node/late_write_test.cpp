@@ -452,6 +452,37 @@ TEST(QuarantineCapacityTest, WithheldBlocksCountAsFreeAndAreUsedLast) {
   EXPECT_OK(small.cluster.run_fsck());
 }
 
+class QuarantineColdStartTest : public testing::TestWithParam<uint64_t>, public LateWriteCluster {
+ public:
+  QuarantineColdStartTest() : LateWriteCluster({.node_count = 8, .seed = GetParam()}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, QuarantineColdStartTest, testing::Range<uint64_t>(1, 7));
+
+// One redirection has the adjacent slot headers. The first replay to write its header repeats that
+// write, and so has them moved again while the writes of the other replays are pending.
+TEST_P(QuarantineColdStartTest, MoveWaitsForTheWritesOfOtherReplays) {
+  for (size_t index = 0; index < cluster.get_node_count(); ++index) {
+    const std::string path = fmt::format("/own{}", index);
+    ASSERT_OK(get_node(index).write_file(path, expected_contents[path] = make_marked_data()));
+  }
+  cluster.kill_all_nodes();
+  std::set<uint64_t> written_offsets;  // The first write to spare space is a copy.
+  hold_write(kCoordinator, PathFailure::kFailover, [&](uint64_t offset, ByteSpan data) {
+    const bool is_copy = !written_offsets.contains(offset);
+    for (size_t position = 0; position < data.size(); position += superblock.sector_size) {
+      written_offsets.insert(offset + position);
+    }
+    const Result<Metadata> sector =
+        decode_metadata(data, superblock.volume_id, peek_home_offset(data));
+    return !is_copy && sector && sector->type == MetadataType::kSlotHeader;
+  });
+  get_node(kCoordinator).set_write_delay({superblock.get_slot_header_offset(0), 1s});
+  ASSERT_OK(get_node(kCoordinator).start());
+  get_node(kCoordinator).set_write_delay({});
+  expect_intact_volume();
+}
+
 TEST(QuarantineFormatTest, Format1WithholdsBlocksUntilARollback) {
   LateWriteCluster old({.format = 1});
   old.lose_data_write(old.file);
