@@ -17,6 +17,8 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [orphan-limits](orphan-limits.md): The slot table extends into records, so orphans have no limit
 - [posix-features](posix-features.md): Holes, temporary files, extended attributes, and ACLs per volume
 - [grow](grow.md): How members learn of new groups in an online growth
+- [data-checksums](data-checksums.md): Where the checksums of file data are, and their costs
+- [scrub](scrub.md): The traversal, the online repair of directories, and the test with one damaged sector
 - [fsck](fsck.md): The scan order of the check, and its record of ownership
 - [repair](repair.md): The repair rebuilds from the records, and overwrites nothing in use
 

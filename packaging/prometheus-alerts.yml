@@ -28,6 +28,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {runbook: The volume is full}
+      - alert: RollfsDamagedFiles
+        expr: rollfs_damaged_files > 0
+        labels: {severity: ticket}
+        annotations: {runbook: Damage}
       - alert: RollfsIoErrors
         expr: increase(rollfs_io_errors_total[10m]) > 0
         labels: {severity: ticket}

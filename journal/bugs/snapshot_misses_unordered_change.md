@@ -6,8 +6,8 @@
 
 **Cause.** It watches only the view records and the heartbeats. A [resumed writer](snapshot_ignores_resumed_writers.md) can also write before its heartbeat.
 
-**Fix.** None. File data has no checksum, so a changed block is as valid as the original one. Unmount a snapshot before its device changes.
+**Fix.** [Data checksums](../data-checksums.md) make such a read fail with `EIO`. Data from disk format 1 has none.
 
-**Cost.** None.
+**Cost.** That of the checksums.
 
-**Test.** The scenario `known_issues/snapshot_misses_unordered_change`, an expected failure.
+**Test.** The scenario `snapshot_misses_unordered_change`.

@@ -12,7 +12,8 @@ struct DamageEntry {
   // Number 0 stands for a structure outside the files, and the generation then tells them apart.
   InodeId inode;
   RecordNumber parent = 0;  // A directory that lists the inode, or 0.
-  uint64_t version = 0;     // Of the inode at the last check; 0 if its record is damaged.
+  // The lowest version of the inode that needs another check; 0 if its record is damaged.
+  uint64_t version = 0;
   // The lowest and the highest file block or hash key at which a check has failed.
   uint64_t first_key = 0;
   uint64_t last_key = 0;

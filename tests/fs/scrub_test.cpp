@@ -118,6 +118,31 @@ TEST_F(ScrubTest, FailedReadNamesTheFileOnEveryNodeUntilItIsOverwritten) {
   EXPECT_THAT(list_damaged_paths(2), IsEmpty());
 }
 
+TEST_F(ScrubTest, ListsNoFileThatIsOverwrittenBeforeItsReportIsStored) {
+  start_cluster({.node_count = 2});
+  const InodeId id = write_and_open("/file", "data");
+  flip_bit(find_data_offset(id, 0));
+  ASSERT_OK(get_node(1).get_attributes(id));
+  PendingCall read(get_node(1), get_node(1).get_mount().read(id, 0, 4));
+  cluster_->advance_clock(50us);  // The read has its guard, and waits for the disk.
+  ASSERT_OK(get_node(1).truncate_file(id, 0));
+  ASSERT_EQ(get_error_code(read.wait_for_result()), kErrorCorrupt);
+  EXPECT_THAT(list_damaged_paths(1), IsEmpty());
+}
+
+TEST_F(ScrubTest, RepairsAnErasedRootInode) {
+  start_cluster({.node_count = 2});
+  create_directory_with_files("", 3);
+  ASSERT_OK(cluster_->stop_all_nodes());
+  get_disk().write_image(cluster_->get_superblock().get_record_offset(kRootInode.number),
+                         Bytes(512));
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_EQ(get_error_code(get_node(0).list_directory("")), kErrorCorrupt);
+  run_scrub(1, {.repairs = true});
+  EXPECT_EQ(count_renamed_files(0, "", 3), 0);
+  expect_only_leaks();
+}
+
 TEST_F(ScrubTest, FindsEachKindOfDamageAndDropsRemovedFiles) {
   start_cluster({.node_count = 2});
   write_and_open("/intact", generate_data(kMiB, 1));
@@ -201,6 +226,8 @@ TEST_F(ScrubTest, RemovesDamagedAttributesOnlyWithRepair) {
   ASSERT_OK(get_node(0).run_task(get_node(0).get_mount().change_xattr(id, {"user.a", "b"})));
   remount_all_nodes();
   flip_bit(read_inode_record(id).fields.xattr_block * kBlockSize);
+  EXPECT_EQ(get_error_code(get_node(1).write_file("/file", "new")), kErrorCorrupt);
+  EXPECT_THAT(list_damaged_paths(1), ElementsAre("/file"));
   EXPECT_EQ(run_scrub(0).repair_count, 0);
   EXPECT_EQ(run_scrub(0, {.repairs = true}).repair_count, 1);
   EXPECT_THAT(list_damaged_paths(0), IsEmpty());

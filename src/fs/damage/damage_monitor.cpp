@@ -125,7 +125,8 @@ Task<bool> DamageMonitor::describe_inode(DamageEntry& entry) {
         co_return false;
       }
       entry.inode = *id;
-      entry.version = (*inode)->get_version();
+      // A file can have been overwritten since the report. That of a bucket has no key to check.
+      entry.version = (*inode)->get_version() + (S_ISDIR(fields.mode) ? 1 : 0);
       entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
     }
   }
@@ -180,13 +181,15 @@ Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skip
     }
     co_return !co_await check_listed_inode(volume_, name->inode);
   }
-  if (record->version < entry.version || (record->version == entry.version && skips_unchanged)) {
+  if (record->version < entry.version && skips_unchanged) {
     co_return true;
   }
   for (const uint64_t key : {entry.first_key, entry.last_key}) {
     const PartCheck check = CO_TRY(co_await check_inode_part(volume_, {number, key}));
     if (check.damage && check.fields && check.fields->generation == entry.inode.generation) {
-      co_return co_await describe_inode(entry);
+      const bool has_name = co_await describe_inode(entry);
+      entry.version = record->version + 1;
+      co_return has_name;
     }
   }
   co_return false;

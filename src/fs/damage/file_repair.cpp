@@ -54,15 +54,12 @@ Task<Result<>> repair_xattrs(const NamespaceServices& services, InodeId id) {
   const LockGuard index_guard =
       CO_TRY(co_await volume.lock(LockType::kDirectoryIndex, id.number, LockMode::kExclusive));
   const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
-  const Result<> load_result = co_await inode->xattrs.load();
-  if (!load_result && !is_damage(load_result.error())) {
-    co_return load_result;
-  }
+  const bool is_cached = inode->xattrs.is_loaded();
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   InodeFields& fields = inode->modify_fields();
   inode->xattrs.replace(inode->xattrs.get_all());
   reservation = {};
-  if (!load_result) {
+  if (!is_cached) {
     fields.change_time = volume.get_timestamp();
     fields.mode &= volume.superblock.has_acls ? ~uint32_t{S_IRWXG | S_IRWXO} : UINT32_MAX;
     volume.kernel_cache.invalidate_attributes(id);

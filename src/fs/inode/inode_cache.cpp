@@ -33,7 +33,7 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
              RecordNumber number, SectorPtr sector, InodeRecord record)
     : extents(volume, blocks, TreeKind::kFile, number, std::move(record.root)),
-      xattrs(volume, blocks, {record.fields.xattr_block, record.fields.xattr_checksum}),
+      xattrs(volume, blocks, number, {record.fields.xattr_block, record.fields.xattr_checksum}),
       data(cache),
       volume_(volume),
       number_(number),
@@ -139,7 +139,8 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::find_or_load(InodeId id, const 
     inode = std::move(*loaded);
   }
   if (!inode || inode->get_id() != id) {
-    co_return make_error(ESTALE);
+    co_return id == kRootInode ? make_error(kErrorCorrupt, "the root inode is lost")
+                               : make_error(ESTALE);
   }
   co_return inode;
 }

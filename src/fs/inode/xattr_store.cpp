@@ -10,8 +10,10 @@ Task<Result<>> XattrStore::load() {
     const Result<Metadata> block = co_await read_metadata_block(volume_, pointer_);
     Result<Xattrs> xattrs = block ? decode_xattrs(*block) : Failure(block.error());
     if (!xattrs) {
-      co_return add_context(xattrs.error(),
-                            fmt::format("extended attribute block {}", pointer_.block));
+      const Failure failure =
+          add_context(xattrs.error(), fmt::format("extended attribute block {}", pointer_.block));
+      volume_.report_damage({inode_, failure.value()});
+      co_return failure;
     }
     xattrs_ = std::move(*xattrs);
   }

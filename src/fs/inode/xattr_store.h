@@ -9,8 +9,8 @@ namespace rollfs {
 class XattrStore {
  public:
   // The block of `pointer` is 0 if there is no attribute.
-  XattrStore(Volume& volume, BlockPool& blocks, BlockPointer pointer)
-      : volume_(volume), blocks_(blocks), pointer_(pointer) {}
+  XattrStore(Volume& volume, BlockPool& blocks, RecordNumber inode, BlockPointer pointer)
+      : volume_(volume), blocks_(blocks), inode_(inode), pointer_(pointer) {}
 
   [[nodiscard]] bool is_empty() const { return pointer_.block == 0 && xattrs_.empty(); }
   [[nodiscard]] bool is_loaded() const { return pointer_.block == 0 || !xattrs_.empty(); }
@@ -29,6 +29,7 @@ class XattrStore {
  private:
   Volume& volume_;
   BlockPool& blocks_;
+  RecordNumber inode_;
   BlockPointer pointer_;     // Block 0 after a change.
   Xattrs xattrs_;            // Empty while the block is not loaded.
   Reservation reservation_;  // One block after a change.

@@ -16,6 +16,7 @@ import time
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
+ROOT_OFFSET = 180  # Of the root extent node in an inode's sector, in disk format 2.
 
 
 def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -> bytes:
@@ -77,7 +78,7 @@ def run_scenario() -> int:
 
         inode_offset = get_record_offset(cluster, inode_number)
         level, _, _, _, child_block = struct.unpack(
-            "<HHQIQ", access_image(cluster, inode_offset + 148, 24)
+            "<HHQIQ", access_image(cluster, inode_offset + ROOT_OFFSET, 24)
         )
         assert level == 1, f"the root extent node has level={level}, expected 1"
         access_image(cluster, child_block * 4096 + 100, 8, b"damaged!")

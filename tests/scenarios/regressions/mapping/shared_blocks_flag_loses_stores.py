@@ -24,7 +24,8 @@ def store_data(path: str) -> None:
 
 
 def main() -> int:
-    with Cluster(1, "256M") as cluster:
+    # Format 2 detects the stale bitmaps, and so gives no block two owners.
+    with Cluster(1, "256M", ["--format", 1]) as cluster:
         path = cluster.get_path(0, "mapped")
         write_file(path, b"o" * FILE_SIZE)
         for name in ("first", "second"):
