@@ -1,10 +1,17 @@
-// Changes of the cached size while the READ of the last page is unanswered.
+// Changes of the cached size beside cached pages and unanswered requests.
 #include <sys/sendfile.h>
 
+#include "fuse/caller/process_files.h"
 #include "fuse/mounted_session.h"
+#include "fuse/worker/inode_opener.h"
+#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
+
+uint64_t get_cached_size(const FileDescriptor& file) {
+  return get_cached_status(fmt::format("/proc/self/fd/{}", file.get())).size;
+}
 
 class SizeChangeTest : public MountedSession {
  protected:
@@ -52,6 +59,55 @@ TEST_F(SizeChangeTest, PageGetsNoDataThatAWaitingTruncationWouldZero) {
   EXPECT_EQ(truncation.get(), 0);
   EXPECT_THAT(copy.get(), testing::AnyOf("header:", "header:new", "EIO"));
   EXPECT_GT(get_probe_count("fuse.page_read_failed_for_caller"), 0);
+}
+
+TEST_F(SizeChangeTest, RaiseDropsTheOldLastPage) {
+  const InodeId id = create_remotely("log", "header:");
+  const FileDescriptor file = open_file("log", O_RDONLY);
+  const PrivateMapping mapping(file, 10);
+  EXPECT_EQ(mapping.read_byte(7), 0);
+  change_remotely(id, "header:new");
+  await_on_loop([&] { return session_->update_size(id, 10, /*may_have_shrunk=*/false); });
+  EXPECT_EQ(mapping.read_byte(7), 'n');
+}
+
+// The first lowering is still waiting for the cluster when the second update arrives.
+TEST_F(SizeChangeTest, ShrinkIsAcknowledgedOnlyWithTheNewSize) {
+  const InodeId id = create_remotely("log", "header:old record");
+  const FileDescriptor file = open_file("log", O_WRONLY);
+  change_remotely(id, "header:");
+  auto size = start_blocked_call("get_attributes", [&] {
+    await_on_loop([&] { return session_->update_size(id, 7, /*may_have_shrunk=*/true); });
+    return get_cached_size(file);
+  });
+  await_on_loop([&] { return session_->update_size(id, 7, /*may_have_shrunk=*/false); });
+  EXPECT_EQ(size.wait_for(50ms), std::future_status::timeout);
+  unblock_calls();
+  EXPECT_EQ(size.get(), 7);
+}
+
+// The holder of that lock can be an unlink() that waits for the worker's lock on the file.
+TEST_F(SizeChangeTest, NewFileGetsItsSizeBackWhileItsDirectoryIsLocked) {
+  create_remotely("other");
+  const FileDescriptor file = open_file("new", O_RDWR | O_CREAT);
+  auto removal = start_blocked_call("unlink", [&] { return ::unlink(get_path("other").c_str()); });
+  set_lease_expiry({});
+  EXPECT_TRUE(wait_until([&] { return get_cached_size(file) > kMaxFileSize; }));
+  set_lease_expiry(TimePoint::max());
+  EXPECT_TRUE(wait_until([&] { return get_cached_size(file) == 0; }));
+  unblock_calls();
+  EXPECT_EQ(removal.get(), 0);
+}
+
+// A node ID of 0 fails the file handle, as a lack of privileges does.
+TEST_F(SizeChangeTest, WorkerReachesAnOpenFileWithoutAHandleOrAPath) {
+  const InodeId id = create_remotely("log", "header:");
+  const FileDescriptor file = open_file("log");
+  InodeOpener opener(get_device_number(get_path("")), get_path(""));
+  const auto inode = opener.open_inode({.id = id, .path = "/previous-name", .is_open = true},
+                                       [](JobStage /*stage*/) {});
+  ASSERT_NE(inode, nullptr);
+  EXPECT_EQ(get_cached_size(inode->descriptor), 7);
 }
 
 }  // namespace

@@ -1,19 +1,17 @@
-"""Shows that if the daemon runs in its own PID namespace, a plain pwrite can fail with EINTR.
+"""An uninspectable pwrite beside another node's extension can give EINTR, and can be repeated.
 
 Two nodes write alternate records of one file at fixed offsets. No signal is sent.
---control runs the daemon in the PID namespace of the writers. --old-protocol uses protocol 1.2.
 """
 
 import ctypes
 import errno
 import multiprocessing
 import os
-import sys
 import time
 from collections import Counter
 
-from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
-from regressions.sizes.untraced_noappend_appends import mount_node
+from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
+from pid_namespace import mount_node
 
 RECORD_COUNT, RECORD_SIZE, MAX_ATTEMPT_COUNT = 1000, 16, 50
 libc = ctypes.CDLL(None, use_errno=True)
@@ -38,15 +36,13 @@ def write_records(path: str, first_index: int) -> Counter[str]:
 
 
 def main() -> int:
-    with Cluster(1, arguments=["--format", "1"]) as cluster, mount_node(cluster) as mountpoint:
-        if "--old-protocol" in sys.argv:
-            run_rollfs("upgrade", "rollback", cluster.get_path(0))
+    with Cluster(1) as cluster, mount_node(cluster, is_traced=False) as mountpoint:
         write_file(path := cluster.get_path(0, "table"), b"")
         with multiprocessing.get_context("fork").Pool(2) as pool:
             results = pool.starmap(write_records, [(f"{mountpoint}/table", 0), (path, 1)])
-    errors = results[0] + results[1]
-    print(f"errors of {RECORD_COUNT} plain writes: expected none, actual {dict(errors)}")
-    return int(bool(errors))
+        is_intact = read_file(path) == b"".join(b"%015d\n" % index for index in range(RECORD_COUNT))
+    print(f"{is_intact=}; errors: expected only EINTR on the first node, actual {results}")
+    return int(not is_intact or bool(results[0].keys() - {"EINTR"} or results[1]))
 
 
 if __name__ == "__main__":
