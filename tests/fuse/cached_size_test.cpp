@@ -90,7 +90,7 @@ class KernelModel {
 
   void start_random_call() {
     Thread& thread = add_thread();
-    switch (random_() % 13) {
+    switch (random_() % 14) {
       case 0:
         add_setattr(thread, /*is_truncation=*/true);
         break;
@@ -111,6 +111,9 @@ class KernelModel {
         add_lock(thread, is_inode_locked_);
         add_unlock(thread, is_inode_locked_);
         add_unlock(thread, is_parent_locked_);
+        break;
+      case 10:
+        add_size_query(thread);
         break;
       case 5:
       case 6:
@@ -195,7 +198,10 @@ class KernelModel {
 
   void add_create(Thread& thread) {
     add_lock(thread, is_parent_locked_);
-    thread.actions.push_back({[&] { state_.finish_creation(); }});
+    thread.actions.push_back({[&] {
+      thread.version = ++creation_count_;
+      state_.finish_creation();
+    }});
     thread.actions.push_back({[&] { state_.record_create_reply(thread.size = real_size_); },
                               [&] { return can_send_size(); }});
     thread.actions.push_back({[&] {
@@ -205,6 +211,11 @@ class KernelModel {
     }});
     add_zeroing(thread);
     add_unlock(thread, is_parent_locked_);
+    thread.actions.push_back({[&] {  // /proc shows that the thread has run.
+      if (thread.version == creation_count_) {
+        state_.finish_creation();
+      }
+    }});
   }
 
   // fuse_do_getattr()
@@ -226,6 +237,19 @@ class KernelModel {
       }
     }});
     add_zeroing(thread);
+  }
+
+  // lseek(SEEK_END), whose reply ReplySizeGuard::lower_under_lock() delays.
+  void add_size_query(Thread& thread) {
+    add_lock(thread, is_inode_locked_);
+    thread.actions.push_back({[&] { state_.begin_locked_request(kOther); }});
+    const auto is_lowered = [&] {
+      state_.lower_to(real_size_);
+      state_.allow_refetch();
+      return has_lease_ && state_.get_bounds().max <= real_size_;
+    };
+    thread.actions.push_back({[&] { state_.end_locked_request(); }, is_lowered});
+    add_unlock(thread, is_inode_locked_);
   }
 
   // The READ of the last page, which ReplySizeGuard::prepare_page_read() delays.
@@ -332,6 +356,7 @@ class KernelModel {
 
   CachedSize state_{kInitialSize};
   uint64_t real_size_ = kInitialSize;
+  uint64_t creation_count_ = 0;
   bool has_lease_ = true;
   bool must_fail_read_ = false;
 

@@ -48,17 +48,25 @@ void CachedSize::begin_locked_request(LockedRequest kind) {
 
 void CachedSize::end_locked_request() {
   locked_request_count_ -= std::min(locked_request_count_, 1U);
-  is_unstable_ = false;
+  is_unstable_ = allows_refetch_ = false;
   append_offsets_ = get_next_append_offsets();
 }
 
 void CachedSize::record_extension(uint64_t size) {
   extension_ = {std::max(extension_.min, size), std::max(extension_.max, size)};
   later_extension_ = std::max(later_extension_, size);
+  if (refetched_ && refetched_->size < size) {
+    refetched_->may_be_overtaken = true;
+  }
   if (created_ && created_->size < size) {
     overtake_callers(size);
     target_ = std::max(target_, std::min(size, limit_.value_or(size)));
   }
+}
+
+void CachedSize::merge_extension() {
+  extension_.min = 0;
+  finish_extension();
 }
 
 CachedSize::Caller CachedSize::make_caller(uint64_t size) {
@@ -72,7 +80,7 @@ CachedSize::Caller CachedSize::make_caller(uint64_t size) {
 }
 
 void CachedSize::overtake_callers(uint64_t size) {
-  for (std::optional<Caller>* caller : {&forced_, &created_}) {
+  for (std::optional<Caller>* caller : {&forced_, &created_, &refetched_}) {
     if (*caller && (*caller)->size != size) {
       (*caller)->may_resize = (*caller)->may_be_overtaken = true;
     }
@@ -161,15 +169,16 @@ bool CachedSize::needs_inflation() const {
   return is_inflation_required_ && settled_.min <= kMaxFileSize;
 }
 
+// No second refetch could undo an extension while the first waits for a page.
 bool CachedSize::can_refetch() const {
-  return !is_unstable_ && (!forced_ || forced_->may_be_overtaken);
+  return !is_unstable_ && extension_.max <= limit_.value_or(0) &&
+         (forced_ ? forced_->may_be_overtaken : allows_refetch_ || !can_force_);
 }
 
 // A caller stores its size before it waits for the pages, whose READs can be waiting for the goal.
 bool CachedSize::can_caller_reach_goal() const {
   return std::ranges::any_of(list_callers(), [this](const std::optional<Caller>* caller) {
-    return *caller && ((settled_.min < target_ && settled_.min < (*caller)->size) ||
-                       (limit_ && settled_.max > *limit_ && settled_.max > (*caller)->size));
+    return *caller && limit_ && settled_.max > *limit_ && settled_.max > (*caller)->size;
   });
 }
 
@@ -177,7 +186,8 @@ bool CachedSize::needs_step(SizeStep step) const {
   const bool has_goal = target_ > 0 || limit_;
   switch (step) {
     case SizeStep::kStore:  // Without a lease, a caller can wait for a page until the rejoin.
-      return needs_inflation() || (target_ > 0 && !has_pending_caller());
+      return needs_inflation() ||
+             (target_ > 0 && include_callers({target_, target_}).min == target_);
     case SizeStep::kPassLock:
       return !is_locked() &&
              (needs_lock_pass_ || (forced_ && (has_goal || is_inflation_required_)) ||
@@ -185,14 +195,13 @@ bool CachedSize::needs_step(SizeStep step) const {
     case SizeStep::kPassParentLock:
       return created_ && (needs_parent_pass_ || has_goal || is_inflation_required_);
     case SizeStep::kRefetch:
-      return limit_ && settled_.max > *limit_ && (allows_refetch_ || !can_force_ || forced_) &&
-             can_refetch() && !is_running(SizeStep::kStore);
+      return limit_ && settled_.max > *limit_ && can_refetch() && !is_running(SizeStep::kStore);
     case SizeStep::kForce:
       return limit_ && can_force_ && !forced_ &&
              (!allows_refetch_ || refetch_count_ >= kRefetchCountBeforeForcing);
     case SizeStep::kObserve:
-      return has_goal && can_caller_reach_goal() && is_open() && !is_unreachable_ &&
-             !is_running(SizeStep::kStore);
+      return (can_caller_reach_goal() || (limit_ && may_extend_beyond(*limit_))) && is_open() &&
+             !is_unreachable_ && !is_running(SizeStep::kStore);
     case SizeStep::kUnblockCaller:
       return is_blocked_by_caller();
   }
@@ -217,7 +226,9 @@ std::optional<SizeStep> CachedSize::begin_step() {
           needs_inflation() ? kMinInflatedSize + (get_final_min_size() % kKeptModulus) : target_;
       discard_observations();
       widen_append_offsets();
-      overtake_callers(stored_.max);
+      if (stored_.max > kMaxFileSize) {
+        overtake_callers(stored_.max);
+      }
       break;
     case SizeStep::kPassLock:
       needs_lock_pass_ = false;
@@ -246,6 +257,9 @@ void CachedSize::end_step(SizeStep step, std::optional<uint64_t> size) {
   const auto observe_size = [&](bool is_valid) {
     is_unreachable_ = !size && is_open();
     if (size && is_valid && is_open()) {
+      if (*size > include_callers(settled_).max && *size == extension_.max) {
+        merge_extension();
+      }
       settled_ = {*size, *size};
     }
   };
@@ -315,10 +329,6 @@ bool CachedSize::may_zero_data(uint64_t end) const {
   });
 }
 
-bool CachedSize::exceeds_only_by_extension(uint64_t size) const {
-  return include_callers(settled_).max <= size && stored_.max <= size && extension_.max > size;
-}
-
 SizeBounds CachedSize::get_next_append_offsets() const {
   const uint64_t min_size = get_final_min_size();
   if (forced_ && !forced_->may_be_overtaken) {
@@ -351,7 +361,7 @@ bool CachedSize::has_outdated_append_offsets() const {
 
 bool CachedSize::may_caller_wait_for_pages(SizeStep step) const {
   const std::optional<Caller>& caller = step == SizeStep::kPassLock ? forced_ : created_;
-  return !caller || (caller->may_resize && has_reader_);
+  return caller && caller->may_resize && has_reader_;
 }
 
 bool CachedSize::is_waiting_for_caller() const {
@@ -364,7 +374,7 @@ bool CachedSize::accepts_refetch_reply() const {
 
 bool CachedSize::is_blocked_by_caller() const {
   const auto is_blocking = [this](const std::optional<Caller>* caller) {
-    return *caller && ((*caller)->size < target_ || (is_unreachable_ && target_ > 0) ||
+    return *caller && ((*caller)->size < target_ ||
                        (limit_ && ((*caller)->size > *limit_ || (*caller)->may_be_overtaken)));
   };
   // The replies to the holder of the lock wait for the caller of a CREATE.

@@ -43,7 +43,8 @@ enum class SizeStep : uint8_t {
 //   GETATTR of the worker         The return of its call
 //
 // The kernel is made to discard any other reply unless is_exact() holds for its size. No STORE
-// starts while a caller is pending. This class makes no system call. See journal/cached-size.md.
+// exceeds the size of a pending caller. This class makes no system call. See
+// journal/cached-size.md.
 class CachedSize {
  public:
   // An inflation keeps the low 32 bits, from which the kernel answers FIONREAD without a request.
@@ -83,6 +84,8 @@ class CachedSize {
   void record_extension(uint64_t size);
   // The kernel may now ignore the earlier WRITEs of the same call.
   void record_failed_write() { extension_.min = 0; }
+  // The call has extended the size by now, unless a later WRITE of it extends that further.
+  void merge_extension();
   // These three require can_send_size(), and the real size. Only one CREATE may be pending.
   void record_forced_reply(uint64_t size);
   void record_create_reply(uint64_t size);
@@ -91,6 +94,8 @@ class CachedSize {
   void record_unguarded_size(uint64_t size);
   // Proofs other than the steps.
   void finish_locked_call();
+  // The caller of the last locked request has run since the reply, but may wait for a page.
+  void record_caller_progress() { forced_ ? finish_locked_call() : merge_extension(); }
   void finish_creation();
   void finish_refetch_reply();
 
@@ -109,8 +114,10 @@ class CachedSize {
   [[nodiscard]] bool is_inflated() const { return get_bounds().max > kMaxFileSize; }
   // True if a caller may yet zero or discard a cached byte below `end`.
   [[nodiscard]] bool may_zero_data(uint64_t end) const;
-  // True if the size exceeds `size` only once the holder of the lock has extended it.
-  [[nodiscard]] bool exceeds_only_by_extension(uint64_t size) const;
+  // True if an answered call may yet extend the size above `size`.
+  [[nodiscard]] bool may_extend_beyond(uint64_t size) const {
+    return extension_.max > size && !is_locked();
+  }
   // Returns the sizes that the holder of the lock can have read, apart from inflated ones.
   [[nodiscard]] SizeBounds get_append_offsets() const { return append_offsets_; }
   [[nodiscard]] bool has_outdated_append_offsets() const;

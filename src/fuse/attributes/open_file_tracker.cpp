@@ -287,7 +287,9 @@ void OpenFileTracker::begin_open(Request& request, KernelInodeId inode) {
   const uint32_t flags = get_open_flags(request);
   descriptors_.begin_open(inode, flags);
   programs_.handle_count_change(inode);
-  handle_count_change(inode);
+  if (request.header.opcode == FUSE_OPEN || table_.get_inode(inode).lookup_count > 1) {
+    handle_count_change(inode);
+  }
   if ((flags & O_APPEND) != 0 && get_file_use(flags) == ExclusiveUse::kWrite) {
     inflater_.record_appender(inode);
   }

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "base/probe.h"
-#include "fuse/caller/thread_status.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
@@ -101,6 +100,7 @@ Task<bool> ReplySizeGuard::wait_for_creation(KernelInodeId inode, uint64_t size)
 Task<Result<>> ReplySizeGuard::lower_under_lock(KernelInodeId inode) {
   const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
   sizes_.change_state(inode, [size](CachedSize& state) {
+    state.merge_extension();
     state.lower_to(size);
     state.allow_refetch();
   });
@@ -182,16 +182,21 @@ Task<bool> ReplySizeGuard::prepare_reply(Request& request, Result<Reply>& reply,
 
 // Without the worker, only the reply itself can lower the size.
 bool ReplySizeGuard::ends_below_cached_size(const Request& request, const Reply& reply) {
-  const KernelInodeId inode = request.header.nodeid;
-  const uint64_t end = get_data_end(request, reply);
-  const CachedSize& state = sizes_.get_state(inode);
-  if (get_total_size(reply.data) == request.get_argument<fuse_read_in>().size ||
-      state.get_bounds().max <= end || !state.is_open() || state.is_unreachable()) {
-    return false;
+  const CachedSize& state = sizes_.get_state(request.header.nodeid);
+  return get_total_size(reply.data) < request.get_argument<fuse_read_in>().size &&
+         state.get_bounds().max > get_data_end(request, reply) && state.is_open() &&
+         !state.is_unreachable();
+}
+
+Task<Result<>> ReplySizeGuard::wait_for_smaller_size(KernelInodeId inode, uint64_t end) {
+  const uint64_t request_count = sizes_.get_lock_history(inode).request_count;
+  // Without /proc, nothing may show that a write which waits for the page has extended the size.
+  if (!co_await wait_for_lowering(inode, loop_.get_time() + kBlockedHolderTimeout) &&
+      sizes_.get_lock_history(inode).request_count == request_count &&
+      sizes_.get_state(inode).may_extend_beyond(end)) {
+    co_return make_error(EIO, "a write keeps the cached size above {} bytes", end);
   }
-  // A write drops its pages before it extends the size, and the READ blocks that.
-  return !state.exceeds_only_by_extension(end) || state.is_locked() ||
-         !may_wait_for_page_lock(sizes_.get_lock_history(inode).thread_id);
+  co_return {};
 }
 
 bool ReplySizeGuard::has_later_read(const Request& request) const {
@@ -225,16 +230,7 @@ Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Rep
   if (ends_below_cached_size(request, reply)) {
     access.end_page_read();
     CO_TRY(co_await start_lowering(inode));
-    TimePoint deadline = loop_.get_time() + kBlockedHolderTimeout;
-    while (!co_await wait_for_lowering(inode, loop_.get_time() + kHolderPollInterval) &&
-           ends_below_cached_size(request, reply)) {
-      if (const CachedSize& state = sizes_.get_state(inode);
-          state.is_locked() || !state.exceeds_only_by_extension(end)) {
-        deadline = loop_.get_time() + kBlockedHolderTimeout;
-      } else if (loop_.get_time() >= deadline) {
-        co_return make_error(EIO, "a write keeps the cached size above {} bytes", end);
-      }
-    }
+    CO_TRY(co_await wait_for_smaller_size(inode, end));
     if (sizes_.get_state(inode).is_inflated() && sizes_.get_state(inode).is_unreachable()) {
       co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
     }

@@ -58,6 +58,7 @@ class ReplySizeGuard {
   [[nodiscard]] bool would_expose_inflation(const Request& request);
 
   [[nodiscard]] bool ends_below_cached_size(const Request& request, const Reply& reply);
+  Task<Result<>> wait_for_smaller_size(KernelInodeId inode, uint64_t end);
   [[nodiscard]] bool has_later_read(const Request& request) const;
   [[nodiscard]] bool is_followed_by_locked_page(const Request& request, const Reply& reply) const;
   Task<Result<bool>> prepare_page_read(Request& request, const Reply& reply,

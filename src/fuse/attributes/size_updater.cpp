@@ -308,7 +308,13 @@ Task<> SizeUpdater::pass_lock(Step step) {
   const bool is_creation = step.kind == SizeStep::kPassParentLock;
   const auto find_caller = [&]() -> std::pair<uint32_t, uint64_t> {
     const File* file = find_file(step);
-    if (file == nullptr || file->size.may_caller_wait_for_pages(step.kind)) {
+    if (file == nullptr) {
+      return {};
+    }
+    const bool may_have_pages = !is_creation || services_.pages.has_pages(step.inode) ||
+                                services_.pages.has_pending_read(step.inode);
+    if ((may_have_pages && file->size.may_caller_wait_for_pages(step.kind)) ||
+        (!is_creation && file->size.is_locked())) {
       return {};
     }
     return {is_creation ? file->creating_thread_id : file->history.thread_id,
@@ -331,8 +337,8 @@ Task<> SizeUpdater::pass_lock(Step step) {
     const std::optional<ThreadActivity> activity = co_await sample_thread_activity(
         services_.threads, caller.first, services_.loop.get_time() + kBlockedCallerTimeout);
     if (activity && progress.add_sample(*activity) && caller == find_caller()) {
-      change_state(step.inode,
-                   is_creation ? &CachedSize::finish_creation : &CachedSize::finish_locked_call);
+      change_state(step.inode, is_creation ? &CachedSize::finish_creation
+                                           : &CachedSize::record_caller_progress);
     }
   }
 }
