@@ -57,7 +57,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
   reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
   So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
-- A finished `chown` or `chmod` does not repeat its update of the other nodes' kernels, nor a directory rename its wait for them. No test covers either.
+- A directory rename that is finished after a rejoin does not repeat its wait for the other nodes' kernels.
+- Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - After a rejoin, `linkat` of an `O_TMPFILE` file gives `ENOENT`, because another node can have adopted its table entry.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.

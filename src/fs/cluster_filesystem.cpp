@@ -357,7 +357,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override {
     if (is_applied(changes.receipt)) {
-      return get_attributes(id);
+      return attributes_.finish_applied_change(id);
     }
     return scratch_.confirm_name_before(
         id, [=, this] { return attributes_.set_attributes(id, changes); });

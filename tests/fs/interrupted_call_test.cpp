@@ -136,12 +136,12 @@ TEST_P(InterruptedCallTest, ModeChange) {
   const auto set_permissions = [&](SimulatedMount& mount, uint32_t permissions) {
     return discard_value(mount.set_attributes(file_, {.permissions = permissions}));
   };
-  interrupt_at_every_step({[&] { return set_permissions(get_mount(), 0600); },
+  interrupt_at_every_step({[&] { return set_permissions(get_mount(), S_ISUID | 0600); },
                            [&] {
                              SimulatedNode& node = get_observer();
                              const uint32_t mode = require_value(node.get_attributes(file_)).mode;
                              require_value(node.run_task(set_permissions(node.get_mount(), 0644)));
-                             return mode == (S_IFREG | 0600);
+                             return mode == (S_IFREG | S_ISUID | 0600);
                            }});
 }
 
@@ -206,6 +206,19 @@ TEST_P(InterruptedCallTest, Rename) {
          return get_mount().rename(kRootInode, "file", kRootInode, "new", RenameMode::kNoReplace);
        },
        [&] { return get_observer().rename_file("/new", "/file").has_value(); }});
+}
+
+TEST_P(InterruptedCallTest, ChangeWithoutAReceiptFails) {
+  ASSERT_OK(get_observer().write_file("/file", kNewData));  // Makes the call wait for the lock.
+  PendingCall call(get_node(kCaller), get_mount().synchronize(file_));
+  cluster_->advance_clock(1us);
+  ASSERT_FALSE(call.is_finished());
+  ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
+  set_fault(kCaller, false);
+  const Result<> result = call.wait_for_result();
+  // It needs no disk, so it finishes before that eviction.
+  EXPECT_EQ(get_error_code(result), GetParam() == Fault::kDiskOutage ? 0 : kErrorInterrupted);
+  ASSERT_OK(cluster_->wait_until_stable());
 }
 
 // A crash can separate a cached write from its reply, although no step of the simulator does.

@@ -439,7 +439,8 @@ void SimulatedMount::store_entry(const Call& call, const Result<Entry>& entry,
   const bool is_directory = entry && S_ISDIR(entry->attributes.mode);
   const std::optional<TimePoint> stable_time = filesystem_->get_entries_stable_time(name->first);
   std::optional<CacheCallback> backing_callback;
-  if (entry && (is_directory ? entry->is_name_cacheable : entry->was_created)) {
+  if (entry &&
+      (is_directory ? entry->is_name_cacheable : entry->was_created && !entry->may_be_renamed)) {
     backing_callback = CacheCallback::kRevokeName;
   } else if (!is_directory && call.is_repeatable && stable_time && *stable_time < call.start_time) {
     backing_callback = CacheCallback::kRevokeEntries;

@@ -141,6 +141,21 @@ Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
   co_return co_await space_.reserve(0, SpacePriority::kRemoval);
 }
 
+Task<Result<Attributes>> AttributeOperations::finish_applied_change(InodeId id) {
+  LockedFile file = CO_TRY(co_await lock_file(id, LockMode::kProtectedRead, LockMode::kExclusive));
+  if (file.inode->is_directory()) {
+    CO_TRY(co_await times_.lock_for_reading(file.directory));
+  }
+  CO_TRY(co_await volume_.log.commit());  // The result can include a pending write.
+  const Attributes attributes = report_attributes(file);
+  if (volume_.has_feature(kPermissionUpdateFeature)) {
+    file.directory = {};
+    CO_TRY(
+        co_await files_.get_open_files().get_permissions().publish_change(file.inode, attributes));
+  }
+  co_return attributes;
+}
+
 Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, AttributeChanges changes) {
   // See read_directory_rules().
   const bool changes_rules = changes.permissions || changes.user_id || changes.group_id;

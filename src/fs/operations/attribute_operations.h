@@ -20,6 +20,8 @@ class AttributeOperations {
 
   Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
+  // Replaces set_attributes() if an earlier incarnation has committed the change.
+  Task<Result<Attributes>> finish_applied_change(InodeId id);
 
   // `directory` is the index of `inode`, or null if that is not a directory. It is not shared.
   static Attributes make_attributes(const Inode& inode, const Directory* directory);

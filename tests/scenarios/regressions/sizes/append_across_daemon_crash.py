@@ -1,18 +1,21 @@
-"""After a crash of the daemon has shortened an append, the next write fails once with EIO.
+"""A crash of the daemon during a large append duplicates no data.
 
-The part after the short count may be in the file, so the usual write loop must not continue. The
-daemon is killed while the commit of that part waits for a slow disk.
+The daemon is killed while the commit of one part waits for a slow disk, and the next one finishes
+the append. If that part times out before the rejoin, the count is short. The part may then be
+in the file, so the next write fails once with EIO, which ends the usual write loop.
 """
 
 import errno
 import multiprocessing
 import os
 import signal
+import sys
 import time
 
 from fault_cluster import MIB, Cluster, exit_with_verdict
 
 SIZE = 128 * MIB
+OUTAGE_DURATION_S = 33
 
 
 def append_buffers(path: str) -> list[str]:
@@ -27,7 +30,7 @@ def append_buffers(path: str) -> list[str]:
     return results
 
 
-def run_test() -> int:
+def append_across_crash(has_timeout: bool) -> tuple[list[str], int]:
     with Cluster(2, "2G", ["--disk-latency", "100ms"]) as cluster, multiprocessing.Pool(1) as pool:
         process_id = cluster.get_status(0)["pid"]
         os.mknod(cluster.get_path(1, "log"))
@@ -37,10 +40,27 @@ def run_test() -> int:
         cluster.inject_fault("pause-disk", "--duration", "2s")
         time.sleep(1)
         os.kill(process_id, signal.SIGKILL)
-        actual = call.get(120)
-    expected = ["short", "EIO", "complete"]
-    print(f"results of three appends: expected {expected}, actual {actual}")
-    return int(actual != expected)
+        if has_timeout:
+            cluster.control_node(0, "disconnect-disk")
+            time.sleep(OUTAGE_DURATION_S)
+            cluster.control_node(0, "reconnect-disk")
+        return call.get(120), os.stat(cluster.get_path(1, "log")).st_size
+
+
+def append_with_timeout() -> None:
+    actual, expected = append_across_crash(has_timeout=True)[0], ["short", "EIO", "complete"]
+    print(f"results with a timeout: expected {expected}, actual {actual}")
+    sys.exit(actual != expected)
+
+
+def run_test() -> int:
+    timeout_case = multiprocessing.Process(target=append_with_timeout)
+    timeout_case.start()
+    actual = append_across_crash(has_timeout=False)
+    expected = (["complete"] * 3, SIZE + 2 * MIB + 1)
+    timeout_case.join()
+    print(f"results and size: expected {expected}, actual {actual}")
+    return int(actual != expected or timeout_case.exitcode != 0)
 
 
 if __name__ == "__main__":
