@@ -38,7 +38,7 @@ a blocked one, and at most 256 files withhold a write-back, each with up to two 
 | Compare recalled pages with a copy, and wake the changed words | Not built. It needs no `/proc`, but nothing shows whether a file has waiters. Every node with a mapping would copy its pages at each recall, and take the lock and read them again after each remote change: for LMDB, the whole cached database |
 | Find the waits in `/proc`, and wake them from the worker | Chosen. A file without a waiter costs no lock |
 
-A wait begins on a cached page, so an invalidation precedes each remote change. Only that starts a check, and an idle waiter is no longer polled.
+A wait begins on a cached page, so an invalidation precedes each remote change. That starts a check. Without any polling, `lmdb_dead_writer_blocks` failed: the death of a node invalidates nothing. So a file with waiters is also checked every second.
 `FUTEX_CMP_REQUEUE` compares the word, so a truncated file raises no `SIGBUS`. A child of the worker maps the file, since its page fault can wait for another job.
 
 ## Mistakes

@@ -7,6 +7,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kPollInterval = 1s;
 constexpr Duration kMinScanInterval = 5s;
 constexpr int kScanDelayFactor = 100;  // Limits the scans of all processes to 1% of a CPU.
 
@@ -79,11 +80,13 @@ Task<> FutexWaker::check_processes(std::set<KernelInodeId> inodes) {
   }
 }
 
-// After a failure no page is cached, so no invalidation would follow.
+// No invalidation follows a failed job, nor the death of a mutex's owner, which only a page READ
+// repairs. So a file is polled while it has waiters.
 Task<> FutexWaker::wake_waiters(KernelInodeId inode, std::vector<FutexWait> waits) {
-  const WorkerResult result =
-      co_await worker_.run_job({WorkerJobKind::kWakeFutexes, inode}, {.waits = std::move(waits)});
-  if (result.error_code != 0) {
+  co_await worker_.run_job({WorkerJobKind::kWakeFutexes, inode}, {.waits = std::move(waits)});
+  if (polled_files_.insert(inode).second) {
+    co_await sleep_for(loop_, kPollInterval);
+    polled_files_.erase(inode);
     record_invalidation(inode);
   }
 }

@@ -44,6 +44,7 @@ class FutexWaker {
   // Those with an invalidation since the last check of `process_ids_`, and since the last scan.
   std::set<KernelInodeId> unchecked_files_;
   std::set<KernelInodeId> unscanned_files_;
+  std::set<KernelInodeId> polled_files_;
   std::vector<pid_t> process_ids_;  // The result of the last scan.
   TimePoint next_scan_time_;
   TaskScope wakes_{loop_};

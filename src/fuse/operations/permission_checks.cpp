@@ -58,17 +58,21 @@ Result<> Operations::check_access(const Request& request, bool had_stored_permis
   // Only the kernel can check unknown credentials. It fetches the permissions first, unless it
   // takes the caller of a touch for the owner. After ESTALE it repeats the lookup and its check.
   const AttributeTracker& tracker = get_tracker(inode);
-  const bool is_change_irrelevant =
-      tracker.has_known_ownership() &&
-      (tracker.get_changed_mode_bits() & (access_mask * (S_IXUSR | S_IXGRP | S_IXOTH))) == 0;
-  const bool is_kernel_check_valid = admits_owner ? tracker.get_permissions() == rules.permissions
-                                                  : had_stored_permissions || is_change_irrelevant;
+  const Permissions& reported = tracker.get_permissions();
+  const bool has_same_owner = reported.has_same_ownership(rules.permissions);
+  const uint32_t relevant_bits = access_mask * (S_IXUSR | S_IXGRP | S_IXOTH);
+  const bool is_kernel_check_valid =
+      admits_owner
+          ? has_same_owner && ((reported.mode ^ rules.permissions.mode) & relevant_bits) == 0
+          : had_stored_permissions || (tracker.has_known_ownership() &&
+                                       (tracker.get_changed_mode_bits() & relevant_bits) == 0);
   if (is_permitted.value_or(is_kernel_check_valid || (request.header.uid == 0 && !admits_owner))) {
     return {};
   }
   count_probe("fuse.outdated_permission_refused");
-  return make_error(is_permitted.has_value() || admits_owner ? owner.get_refusal_code(EACCES)
-                                                             : ESTALE);
+  return make_error(is_permitted.has_value() || (admits_owner && !has_same_owner)
+                        ? owner.get_refusal_code(EACCES)
+                        : ESTALE);
 }
 
 // As may_linkat() in the kernel.
