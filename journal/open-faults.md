@@ -41,6 +41,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Damage and repair
 
+- A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
+- A stale bucket together with a stale bitmap makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
 - Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data). Replay drops those entries, and only logs their inodes.
 - In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
@@ -61,7 +63,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - After a rejoin, `linkat` of an `O_TMPFILE` file gives `ENOENT`, because another node can have adopted its table entry.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
-- With 15,000 open orphans, the first read after a crash of the daemon took 17 to 19 s. Not traced.
+- With 100,000 open orphans, the first read after a crash of the daemon took 10 s, against a target of 8 s, and reading all took 36 s (one run, saturated CPUs).
+  Each file gets a forced size update.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
