@@ -52,6 +52,8 @@ class KernelModel {
     uint64_t size = 0;
     uint64_t version = 0;
     bool is_zeroing = false;
+    bool is_refetch = false;
+    bool is_superseded = false;  // A truncation has overtaken the refetch, and a pin protects both.
   };
 
   void run_threads(uint64_t action_count) {
@@ -80,7 +82,7 @@ class KernelModel {
     ASSERT_TRUE(bounds.contains(kernel_size_))
         << kernel_size_ << " is outside [" << bounds.min << ", " << bounds.max << "]";
     for (const Thread& thread : threads_) {
-      ASSERT_TRUE(!thread.is_zeroing || state_.may_zero_data(thread.size + 1));
+      ASSERT_TRUE(!thread.is_zeroing || thread.is_superseded || state_.may_zero_data(thread.size + 1));
     }
   }
 
@@ -186,6 +188,9 @@ class KernelModel {
         {[=, this] { state_.begin_locked_request(is_truncation ? kUnstable : kOther); }});
     const auto answer = [&, is_truncation] {
       thread.size = real_size_ = is_truncation ? random_() % 20 : real_size_;
+      for (Thread& other : threads_) {
+ other.is_superseded |= is_truncation && other.is_refetch;
+ }
       state_.record_forced_reply(thread.size);
       state_.end_locked_request();
     };
@@ -224,6 +229,7 @@ class KernelModel {
     const auto answer = [&, is_refetch] {
       thread.size = real_size_;
       if (is_refetch && state_.accepts_refetch_reply()) {
+        thread.is_refetch = true;
         state_.record_refetch_reply(thread.size);
       } else if (!state_.is_exact(thread.size)) {
         ++version_;
@@ -261,6 +267,7 @@ class KernelModel {
       }
       if (state_.may_zero_data(real_size_)) {
         state_.raise_to(real_size_);
+        must_fail_read_ |= !state_.is_raising_to(real_size_) && random_() % 16 == 0;
       } else if (state_.get_bounds().max > real_size_) {
         state_.lower_to(real_size_);
       } else {

@@ -88,6 +88,11 @@ void CachedSize::overtake_callers(uint64_t size) {
 }
 
 void CachedSize::record_forced_reply(uint64_t size) {
+  if (is_unstable_ && refetched_) {
+    const uint64_t refetched_size = refetched_->size;
+    finish_refetch_reply();
+    superseded_size_ = refetched_size;
+  }
   forced_ = make_caller(size);
   if (may_creation_undo(size)) {
     forced_->may_be_overtaken = true;
@@ -148,6 +153,7 @@ void CachedSize::finish_creation() {
 }
 
 void CachedSize::finish_refetch_reply() {
+  superseded_size_.reset();
   if (const std::optional<Caller> caller = std::exchange(refetched_, {})) {
     settle_size(caller->size);
   }
@@ -324,6 +330,10 @@ uint64_t CachedSize::get_final_min_size() const {
 }
 
 bool CachedSize::may_zero_data(uint64_t end) const {
+  // Until that truncation returns, the pinned file has only zeros beyond the refetched size.
+  if (superseded_size_ && *superseded_size_ < end && !forced_) {
+    return true;
+  }
   return std::ranges::any_of(list_callers(), [end](const std::optional<Caller>* caller) {
     return *caller && (*caller)->may_resize && (*caller)->size < end;
   });
@@ -365,7 +375,7 @@ bool CachedSize::may_caller_wait_for_pages(SizeStep step) const {
 }
 
 bool CachedSize::is_waiting_for_caller() const {
-  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) || refetched_;
+  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) || refetched_ || superseded_size_;
 }
 
 bool CachedSize::accepts_refetch_reply() const {

@@ -134,7 +134,7 @@ class CachedSize {
   [[nodiscard]] bool may_creation_undo(uint64_t size) const {
     return created_ && created_->size != size;
   }
-  [[nodiscard]] bool has_pending_caller() const { return forced_ || created_ || refetched_; }
+  [[nodiscard]] bool has_pending_caller() const { return forced_ || created_ || refetched_ || superseded_size_; }
   // False if the caller for which `step` waits has finished once it has stored its reply.
   [[nodiscard]] bool may_caller_wait_for_pages(SizeStep step) const;
   // True if a running step can be waiting for a page READ.
@@ -183,10 +183,12 @@ class CachedSize {
   void widen_append_offsets();
   void remove_reached_goals();
 
-  SizeBounds settled_;  // Omits the effects of the next five members.
+  SizeBounds settled_;  // Omits the effects of the other members of this group.
   std::optional<Caller> forced_;
   std::optional<Caller> created_;
   std::optional<Caller> refetched_;
+  // The size of a refetch that a truncation has overtaken. Its caller can only zero pages.
+  std::optional<uint64_t> superseded_size_;
   // For these two, `max` is the size that is set, and `min` what is certain to remain of it.
   SizeBounds extension_{0, 0};
   SizeBounds stored_{0, 0};
