@@ -82,7 +82,8 @@ class KernelModel {
     ASSERT_TRUE(bounds.contains(kernel_size_))
         << kernel_size_ << " is outside [" << bounds.min << ", " << bounds.max << "]";
     for (const Thread& thread : threads_) {
-      ASSERT_TRUE(!thread.is_zeroing || thread.is_superseded || state_.may_zero_data(thread.size + 1));
+      ASSERT_TRUE(!thread.is_zeroing || thread.is_superseded ||
+                  state_.may_zero_data(thread.size + 1));
     }
   }
 
@@ -189,8 +190,8 @@ class KernelModel {
     const auto answer = [&, is_truncation] {
       thread.size = real_size_ = is_truncation ? random_() % 20 : real_size_;
       for (Thread& other : threads_) {
- other.is_superseded |= is_truncation && other.is_refetch;
- }
+        other.is_superseded |= is_truncation && other.is_refetch;
+      }
       state_.record_forced_reply(thread.size);
       state_.end_locked_request();
     };

@@ -375,7 +375,8 @@ bool CachedSize::may_caller_wait_for_pages(SizeStep step) const {
 }
 
 bool CachedSize::is_waiting_for_caller() const {
-  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) || refetched_ || superseded_size_;
+  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) || refetched_ ||
+         superseded_size_;
 }
 
 bool CachedSize::accepts_refetch_reply() const {

@@ -134,7 +134,9 @@ class CachedSize {
   [[nodiscard]] bool may_creation_undo(uint64_t size) const {
     return created_ && created_->size != size;
   }
-  [[nodiscard]] bool has_pending_caller() const { return forced_ || created_ || refetched_ || superseded_size_; }
+  [[nodiscard]] bool has_pending_caller() const {
+    return forced_ || created_ || refetched_ || superseded_size_;
+  }
   // False if the caller for which `step` waits has finished once it has stored its reply.
   [[nodiscard]] bool may_caller_wait_for_pages(SizeStep step) const;
   // True if a running step can be waiting for a page READ.

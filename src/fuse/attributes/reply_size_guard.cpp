@@ -225,8 +225,9 @@ Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Rep
     if (!sizes_.was_truncated(inode, request.truncation_count)) {
       co_await sizes_.raise_size(inode, end);
     }
-    if (!co_await sizes_.wait_for_state(inode, [end](const CachedSize& state) { return !state.may_zero_data(end); },
-                                        loop_.get_time() + kBlockedHolderTimeout)) {
+    if (!co_await sizes_.wait_for_state(
+            inode, [end](const CachedSize& state) { return !state.may_zero_data(end); },
+            loop_.get_time() + kBlockedHolderTimeout)) {
       co_return make_error(EIO, "a caller would zero the data below offset {}", end);
     }
     co_return false;
