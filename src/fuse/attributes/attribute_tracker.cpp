@@ -24,13 +24,14 @@ AttributeTracker::AttributeTracker(const fuse_attr& attributes)
     : attribute_hash_(hash_attributes(attributes)),
       permissions_(extract_permissions(attributes)),
       directory_rules_(permissions_),
+      has_reply_(true),
       has_original_permissions_(true),
       has_known_ownership_(true),
       has_locked_ownership_(true) {}
 
 void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber reply,
                                     bool is_forced) {
-  const bool is_inherited_directory = permissions_.mode == 0 && S_ISDIR(attributes.mode);
+  const bool is_inherited_directory = !std::exchange(has_reply_, true) && S_ISDIR(attributes.mode);
   const size_t hash = hash_attributes(attributes);
   if (std::exchange(attribute_hash_, hash) != hash && !is_inherited_directory) {
     attribute_change_ = reply;

@@ -79,6 +79,7 @@ class AttributeTracker {
   size_t attribute_hash_ = 0;
   Permissions permissions_;
   DirectoryRuleTracker directory_rules_;
+  bool has_reply_ = false;  // From this daemon.
   bool has_original_permissions_ = false;
   bool has_known_ownership_ = false;
   bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.
