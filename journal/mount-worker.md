@@ -45,3 +45,4 @@ A wait begins on a cached page, so an invalidation precedes each remote change. 
 
 - The first version compared the whole key of a job with a request, so the lookups that carry a second inode went unrecognized. `FreesARemovedDirectoryWithAnInotifyWatch` found it.
 - With the bound alone, and the sizes still on the old threads, the rejoin above filled the pool (772 threads) and took 45 s.
+  With both on the worker, it takes 20 threads and 4.5 s.

@@ -35,3 +35,11 @@ was checked against the new owner and ACL, so the kernel's decision counts. Only
 | A member of a directory's former group got access | A thread received an ACL, and applied it to the group that was stored when it next ran | The lock is released only when the callers of ACL replies have run |
 
 Both waits need the thread in `/proc`.
+
+## Cost and mistakes
+
+`chown -R` of 1,000 files that two other nodes had listed took 3.1 to 3.3 s, against 2.0 s on 1.2.1. Files that no other node had seen took 1.0 s on both.
+These are single runs on a busy machine.
+
+- The repeated check of a touch trusted the kernel's check of the owner, which write access also passes. A new test found that.
+- Expecting the root's permissions made its first reply count as a change, which cost two GETATTR requests per scratch file for a second.
