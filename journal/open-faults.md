@@ -196,6 +196,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
 - On Linux 6.6 to 6.15, each `read` of a node with writable pages first inspects its caller in `/proc`. Not measured ([mapped reads](mapped-reads.md)).
+- The [write intent](recorded-losses.md#the-write-intent) of format 2 adds about 2 ms to each turn of a node at a writable mapping. A load commits it even during a freeze.
 - Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 

@@ -56,6 +56,9 @@ can store to the page before the woken caller runs.
 | `RETRIEVE` each such page afterwards | A flush or an `mmap` also removes pages. Not built |
 | Delay the READ, and record a possible loss if the caller waits for it | Chosen. Readahead is refused, and a file without a writable mapping is exempt, so a program that leaves the range alone gets no error |
 
+The first version recognized readahead by its size, and `punch_fails_intact_msync` failed 8 of 95 runs: readahead has a single page if its
+neighbors are cached. A READ now also counts as readahead if its thread is seen not to wait for it.
+
 A page that the hole covers only in part is exempt too, because an error would hit programs that use its other bytes.
 
 ## Watched pages across an upgrade

@@ -7,6 +7,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/caller/process_scan.h"
@@ -21,6 +23,7 @@ constexpr Duration kPollInterval = 1ms;
 // After these times, the worse case is assumed.
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kScanTimeout = 5s;
+constexpr Duration kReaderTimeout = 500ms;
 
 // After its call, the thread can wait for the same page in a fault.
 bool may_wait_in_hole_punch(uint32_t thread_id) {
@@ -30,6 +33,25 @@ bool may_wait_in_hole_punch(uint32_t thread_id) {
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
   return (call && (call->number == SYS_fallocate || call->is_i386)) ||
          is_io_uring_worker(thread_id) || read_thread_file(thread_id, "syscall").empty();
+}
+
+// True if the sender of an unanswered READ is seen not to wait for it, so that it is readahead.
+bool has_left_request(uint32_t thread_id) {
+  constexpr Duration kMinCpuTime = 40ms;  // Twice the error of the counter.
+  const auto read_cpu_time = [&] {
+    return read_thread_activity(thread_id).value_or(ThreadActivity()).cpu_time;
+  };
+  const Duration first_cpu_time = read_cpu_time();
+  for (Duration time{0}; time < kReaderTimeout; time += kPollInterval) {
+    const std::string function = read_thread_file(thread_id, "wchan");  // "0" while it runs.
+    if ((function.size() > 1 && function.find("fuse") == std::string::npos &&
+         function.find("request_wait") == std::string::npos) ||
+        read_cpu_time() - first_cpu_time >= kMinCpuTime) {
+      return true;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return false;
 }
 
 }  // namespace
@@ -99,6 +121,11 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
         *may_store = may_have_writable_mapping(device, id.number, static_cast<pid_t>(reader_id));
       });
   co_await scan->wait_until(services_.loop.get_time() + kScanTimeout);
+  // Readahead can also have one page, or repeat a refused range.
+  if (is_running() && *may_store &&
+      co_await call_on_worker(services_.workers, std::bind_front(has_left_request, reader_id))) {
+    co_return make_error(EAGAIN);
+  }
   if (is_running() && *may_store) {
     count_probe("fuse.punched_page_served");
     log_warning("a store to inode {} may be lost: thread {} read [{}, {}) during its hole punch",

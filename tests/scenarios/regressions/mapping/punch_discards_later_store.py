@@ -5,6 +5,7 @@ for the return of fallocate.
 """
 
 import ctypes
+import errno
 import mmap
 import multiprocessing
 import os
@@ -20,7 +21,10 @@ def store_to_hole(mapping: mmap.mmap, has_returned: mmap.mmap) -> None:
     while mapping[-1] != 0 or ("--control" in sys.argv and not has_returned[0]):
         pass
     mapping[-1] = 2
-    mapping.flush()
+    try:
+        mapping.flush()
+    except OSError as error:
+        os._exit(error.errno)
 
 
 def main() -> int:
@@ -41,6 +45,7 @@ def main() -> int:
                 assert libc.fallocate(file.fileno(), PUNCH_MODE, offset, length) == 0
                 has_returned[0] = 1
                 writer.join()
+                assert writer.exitcode in (0, errno.EIO), f"unexpected {writer.exitcode=}"
                 round_count += 1
                 lost_count += writer.exitcode == 0 and os.pread(file.fileno(), 1, SIZE - 1) != b"\2"
     print(f"lost stores: expected 0, actual {lost_count} with {round_count=}")
