@@ -13,7 +13,7 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 | **Not reached:** the rest of a fixed bug; nothing was built for it | [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md) |
 | **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md) |
 | **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
-| **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md), [`snapshot_misses_unordered_change`](bugs/snapshot_misses_unordered_change.md) |
+| **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md) |
 
 ## Bugs without a scenario
 
@@ -51,7 +51,12 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, at the next checkpoint of a node that had changed something since the image.
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
 - In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
-- A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat.
+- A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
+- A lost write of an inode or a bucket record can go undetected. [Some data has no checksums](../docs/scrub.md#limits).
+- An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair. That one turns a damaged extent node into zeros, and names the file.
+- A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
+- Only a scrub lists a file with an unreadable sector. The test with one damaged sector injects no such sector, so one outside the files may need an outage.
+- `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) if its view is empty, or has a pending recovery or another release. It can then block the original.
 
 ### Failures and rejoins

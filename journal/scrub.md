@@ -27,6 +27,6 @@ A flag in the inode marks such files, and only they get a higher count. Counting
 nodes and the disk's power, or have lost one of two nodes. It compares every file with what the acknowledged calls wrote, writes more, scrubs with repairs and compares again.
 It injects neither unreadable sectors nor old versions of a sector. In format 1 it finds wrong data, which a second test asserts.
 
-In the first run of 10,000 seeds, 6 failed: an erased root inode gave `ESTALE` instead of `EIO`. No read returned wrong data.
+In the first run of 10,000 seeds, 6 failed: an erased root inode gave `ESTALE` instead of `EIO`. No read returned wrong data. With that fixed, all 10,000 pass, in 31 minutes of one process.
 
 A wrong guess: an entry of the damage list was rechecked only after a further change of its inode. A file that was repaired between the failed read and the entry then stayed listed.

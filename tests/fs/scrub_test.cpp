@@ -277,13 +277,16 @@ TEST_P(SeededScrubTest, ReportsNothingForFilesThatChangeMeanwhile) {
   start_cluster({.seed = GetParam(), .disk = {.size = 64 * kMiB}});
   create_directory_with_files("/directory", 30);
   share_directory("/directory");
-  for (int round = 0; probes_.get_count("fs.check_repeated_under_lock") == 0; ++round) {
-    ASSERT_LT(round, 500);
-    if (read_state(2).phase != ScrubPhase::kRunning) {
-      ASSERT_OK(start_scrub(2, {.repairs = true}));
-      cluster_->advance_clock(1500ms);
-    }
-    cluster_->advance_clock(generate_below(10'000) * 1us);
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_OK(
+        get_node(0).write_file(fmt::format("/directory/{}", index), generate_data(500'000, index)));
+  }
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_OK(start_scrub(2, {.repairs = true, .rate = kMiB}));
+    ASSERT_TRUE(cluster_->wait_until([&] { return read_state(2).checked_size > 0; }, 60s));
+    get_disk().set_latency(100ms, 50ms);  // The workers now wait for the disk instead of the rate.
+    cluster_->advance_clock(500ms);
+    get_disk().set_latency(200us, 200us);
     get_disk().pause_commands(500ms, get_node(2).get_host());
     for (int step = 0; step < 30; ++step) {
       SimulatedNode& node = get_node(generate_below(2));
@@ -291,13 +294,12 @@ TEST_P(SeededScrubTest, ReportsNothingForFilesThatChangeMeanwhile) {
       if (generate_below(3) == 0) {
         std::ignore = node.unlink_file(path);
       } else {
-        ASSERT_OK(node.write_file(path, generate_data(generate_below(500'000), step)));
+        ASSERT_OK(node.write_file(path, generate_data(400'000 + generate_below(200'000), step)));
       }
       ASSERT_OK(node.run_task(node.get_daemon().flush_data()));
     }
-    cluster_->advance_clock(1s);
+    EXPECT_EQ(wait_for_scrub(2).repair_count, 0);
   }
-  EXPECT_EQ(wait_for_scrub(2).repair_count, 0);
   EXPECT_EQ(probes_.get_count("fs.damage_recorded"), 0);
   EXPECT_GT(probes_.get_count("fs.check_repeated_under_lock"), 0);
 }

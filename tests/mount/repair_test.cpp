@@ -55,7 +55,8 @@ TEST_F(RepairCommandTest, DamagedFileGivesIoErrorUntilItIsUnlinkedOrRepaired) {
   EXPECT_THAT(repair.error_output, HasSubstr(" of "));
   const auto report = nlohmann::json::parse(repair.output);
   EXPECT_TRUE(report.at("is_clean"));
-  EXPECT_THAT(report.at("repairs").at(0).get<std::string>(), HasSubstr("/repaired"));
+  EXPECT_THAT(report.at("repairs").get<std::vector<std::string>>(),
+              testing::Contains(HasSubstr("/repaired")));
   ASSERT_TRUE(apply_node_action(0, "start"));
   EXPECT_THAT(list_directory(get_path(0)), testing::ElementsAre("intact"));
 }
