@@ -80,6 +80,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
+- On a volume of 1 GiB with 4 KiB sectors, one large replay can take over half of the spare space, which ends all older redirections. In 1 of about 2,100 simulated runs, a name was lost
+  after such an early end and a late write; the cause was not traced further. Releasing the largest redirections first would keep the small ones.
+- On a nearly full volume, a write waits up to 5 s for withheld blocks. In 1 of those runs, one stalled for 30.4 s across an eviction, and then gave `ENOSPC`.
 - A replay waits for every member, and 5 s longer if the spare space is exhausted, which can take two overlapping failures past 30 s.
 - [Late writes](late-writes.md) are tolerated for only 5 s on a full volume or with little spare space, and not at all for metadata on format 1. These are not covered: a failover in under
   100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth and the
