@@ -8,11 +8,9 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Failed in part:** a fix has made it rarer or narrower | [`untraced_write_false_eintr`](bugs/untraced_write_false_eintr.md) |
 | **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md), [`fenced_appender_short_copy`](bugs/fenced_appender_short_copy.md) |
-| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`fenced_append_position`](bugs/fenced_append_position.md) |
-| **Not reached:** an argument from the kernel's source, but no proof or attempt | [`untraced_noappend_at_old_size`](bugs/untraced_noappend_at_old_size.md) |
+| **Not reached:** the rest of a fixed bug; nothing was built for it | [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md) |
+| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
 | **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md) |
 
 ## Bugs without a scenario
@@ -24,12 +22,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A store to the punched bytes of a page that a concurrent hole punch covers in part can be zeroed [without an error](recorded-losses.md#hole-punches).
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
   [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
-- An io_uring write whose entry is overwritten takes [the flags of another](bugs/reused_entry_append_overwrites.md) with the same data.
-  Queued appends still [give `EINTR`](bugs/queued_ring_append_eintr.md) with registered files or deep queues.
 - On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
   A process that exits without checking `close` learns nothing of a loss.
-- An untraced caller [counts as finished](bugs/lazy_unmount_zeroes_remote_appends.md) after 1 s, and any caller at a crash of the daemon, although it may yet zero pages.
-  So can one at the [upgrade from an earlier release](bugs/upgrade_zeroes_remote_appends.md).
+- A crash of the daemon or its worker [forgets the threads](cached-size.md#what-remains) that may yet zero pages. So does the first `open` of a file.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans. So can a new member in the 0.25 s before
   the claim reaches it, if no registered node is absent, as while the holder restores its references.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
@@ -138,16 +133,13 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Sizes and times
 
-- If a remote shrink overlaps a local write or truncation, `sendfile` can return [zeros beyond the end](bugs/shrink_leaves_old_size.md) for a few milliseconds.
-  A page read or `lseek` gives `EIO` if the kernel keeps the old size for 3 s, as [beside appends](bugs/truncation_starves_page_reads.md) on a daemon without root.
-- `sendfile` sometimes returns zeros across a live return to 1.1.1. Without root, it can [stall for 3 s and give `EIO`](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
+- Beside remote truncations and appends, about 1% of `sendfile` calls return [zeros](cached-size.md#what-remains), more than in 1.2.1, and a page READ can give `EIO`.
+  One hang of `mixed_size_changes_deadlock`, before its last fix, was not traced.
+- Without root, `sendfile` can [stall](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
 - The signal for lost stores also [kills a process](bugs/lease_loss_kills_reader.md) that is unmapping a read-only mapping of an `O_RDWR` descriptor.
-- After a lapse of the lease, an append can [start at the inflated size](bugs/append_gets_inflated_size.md) if its `open` overlaps a drain, or the daemon cannot reach the file.
-  During the lapse, `FIONREAD` [omits remote appends](bugs/fionread_reports_false_end.md).
-- A valid truncation to the cached size gives `EAGAIN` if its io_uring [entry is gone](bugs/ring_truncation_false_eagain.md), or once after an untraced caller's failed write.
+- A node whose daemon does not run inflates no size. Without a lease, a `SEEK_END` lock uses the last size seen.
 - Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
-- If `/proc` does not show the thread, a size update assumes that a caller has run after 1 s, and a STORE after 5 s.
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
@@ -267,7 +259,6 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 ### Gaps in the tests
 
 - No test reaches a congested slot table, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
-- One test has failed once on saturated CPUs, and is not traced: `FileHandleTest.FileWithoutANameGetsInvalidations` (an old position).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of
