@@ -39,3 +39,4 @@ before any mount ran. It missed the following, because the model lacked those ca
 - A crash of the daemon or the worker forgets the pending callers, which can then zero newer records. A flag in the recovery
   memory would close the first case. A `stat` that changes the size of a file just before its first `open` is not followed either.
 - If the overtaken `statx` is still running after that truncation has returned, a READ can fail after 1 s on a healthy node.
+  `extension_fails_page_read.py` shows that in 2 of 55 runs. Delaying the flush of a recall until the reply pins end did not help.

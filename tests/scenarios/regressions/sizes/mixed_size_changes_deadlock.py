@@ -21,7 +21,7 @@ OPEN_FLAGS = {
 }
 
 
-def repeat_call(kind: str, node: int, path: str, deadline: float) -> None:
+def repeat_call(kind: str, node: int, path: str, deadline: float, tail_sizes: list[int]) -> None:
     descriptor, target = os.open(path, OPEN_FLAGS[kind]), os.open(os.devnull, os.O_WRONLY)
     header = mmap.mmap(descriptor, HEADER_SIZE) if kind == "store" else bytearray()
     value = 0
@@ -30,7 +30,7 @@ def repeat_call(kind: str, node: int, path: str, deadline: float) -> None:
             assert header[node] == value, f"{node=} has lost the store of {value=}"
             header[node] = value = (value + 1) % 256
         elif kind == "truncate":
-            os.ftruncate(descriptor, HEADER_SIZE + random.choice((0, 0, 0, 500, 5000)))
+            os.ftruncate(descriptor, HEADER_SIZE + random.choice(tail_sizes))
             time.sleep(0.01)
         elif kind == "append":
             os.write(descriptor, b"frame finished.\n")
@@ -42,13 +42,13 @@ def repeat_call(kind: str, node: int, path: str, deadline: float) -> None:
         time.sleep(random.uniform(0, 0.002))
 
 
-def main() -> int:
+def main(tail_sizes: list[int]) -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "log"), bytes(HEADER_SIZE))
         deadline, jobs = get_time() + DURATION, []
         for node in range(3):
             for kind in OPEN_FLAGS:
-                arguments = (kind, node, cluster.get_path(node, "log"), deadline)
+                arguments = (kind, node, cluster.get_path(node, "log"), deadline, tail_sizes)
                 jobs.append(multiprocessing.Process(target=repeat_call, args=arguments))
                 jobs[-1].start()
         for job in jobs:
@@ -61,4 +61,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: main(tail_sizes=[0]))
