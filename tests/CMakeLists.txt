@@ -47,6 +47,7 @@ add_release(1.2.0)
 add_release(1.2.1)
 
 add_scenarios(regressions)
+add_scenarios(limits)
 add_scenarios(known_issues --expect-failure)
 
 add_test_program(mount rollfs_cluster rollfs_fuse)

@@ -77,6 +77,9 @@ void SizeUpdater::begin_request(const Request& request) {
   }
   LockHistory& history = file.history;
   if (locked_inode != 0) {
+    if (!file.size.has_unfinished_call()) {
+      history.next_append_offset.reset();
+    }
     ++history.request_count;
     history.thread_id = thread_id;
     history.is_truncation = request.is_truncation();

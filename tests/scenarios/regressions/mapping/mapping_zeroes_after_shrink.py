@@ -57,10 +57,10 @@ def count_damaged_records(cluster: Cluster, name: str) -> int:
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
-        damaged_count = count_damaged_records(cluster, "log-1.2")
-        run_rollfs("upgrade", "rollback", cluster.get_path(0))
-        damaged_count += count_damaged_records(cluster, "log-1.2")
+    damaged_count = 0
+    for protocol in ("1.3", "1.2"):
+        with Cluster(2, arguments=["-o", f"max_protocol={protocol}"]) as cluster:
+            damaged_count += count_damaged_records(cluster, f"log-{protocol}")
     return int(damaged_count > 0)
 
 
