@@ -14,7 +14,7 @@ Result<> repair_and_verify(SampleVolume& volume, bool verifies_files) {
   const RepairReport report = TRY(volume.repair());
   Result<> result = verifies_files ? volume.verify_undamaged_files() : Result<>();
   if (result) {
-    result = volume.verify_usable();
+    result = volume.verify_usable(/*may_have_overwritten_data=*/!verifies_files);
   }
   return result ? result : add_context(result.error(), report.to_string());
 }

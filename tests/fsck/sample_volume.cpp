@@ -258,14 +258,14 @@ Result<RepairReport> SampleVolume::repair() {
                                            repair_volume(process.get_environment(), *device));
 }
 
-Result<> SampleVolume::verify_usable() {
+Result<> SampleVolume::verify_usable(bool may_have_overwritten_data) {
   TRY(cluster_.run_fsck());
   TRY(cluster_.start_all_nodes());
   for (const auto& [path, file] : TRY(read_tree_snapshot(cluster_.get_node(1)))) {
     // Data fails its checksums if the extents of its file are valid but wrong.
     const bool has_detected_wrong_data =
         !file && file.error().message.starts_with("data at offset") &&
-        damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number);
+        (may_have_overwritten_data || damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number));
     if (!file && !has_detected_wrong_data) {
       return add_context(file.error(), path);
     }

@@ -44,7 +44,7 @@ class SampleVolume {
   Result<> use_damaged_volume();
   Result<RepairReport> repair();
   // Requires a clean volume on which every file is readable and a crash loses nothing.
-  Result<> verify_usable();
+  Result<> verify_usable(bool may_have_overwritten_data = false);
   // Requires each undamaged file to be unchanged, and at its path unless a directory on that path
   // was damaged.
   Result<> verify_undamaged_files();
