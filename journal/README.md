@@ -82,6 +82,9 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [version-negotiation](version-negotiation.md): One active protocol version, stored on the disk
 - [version-change](version-change.md): Finalize and rollback under load
 - [release-compatibility](release-compatibility.md): Tagged handover sections, the end of protocol 1.0, and counters
+- [format-2-records](format-2-records.md): The inode, lock values and system files of disk format 2
+- [format-conversion](format-conversion.md): Converting a mounted volume to disk format 2
+- [verification-1.3](verification-1.3.md): The runs, the cost and the second reading of the fixes of 1.3
 - [upgrade-path-1.3](upgrade-path-1.3.md): Retiring protocol 1.1 and the releases before 1.2.1
 - [mount-compatibility](mount-compatibility.md): 32-bit listings, access times, containers and thaws
 - [handover-node-state](handover-node-state.md): Moving a node's membership and locks into another process

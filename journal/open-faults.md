@@ -9,9 +9,7 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 | State of the fix | Scenarios |
 |---|---|
 | **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
-| **Not reached:** the rest of a fixed bug; nothing was built for it | [`plain_mount_accepts_unwitnessed_copy`](bugs/plain_mount_accepts_unwitnessed_copy.md) |
 | **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
-| **Not reached:** damage that was analyzed, without an attempt | [`stale_bitmap_overwrites_files`](bugs/stale_bitmap_overwrites_files.md) |
 
 ## Bugs without a scenario
 
@@ -36,6 +34,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Damage and repair
 
+- A lost write of a slot table lets new files overwrite old ones, and the repair does not name them (`RandomDamageTest`, seed 5). One of an inode or a bucket can go unnoticed,
+  as can those of a bitmap, its header and that copy together. The test of single sectors injects neither stale nor unreadable ones.
+- A converted group whose last record is in use has no copy of its header. A device without a WWID has only the earlier checks for copies.
+- `replace_sector()` bypasses the log, so its late copy can empty the system files or disable a group until a repair. An offline rebuild erases the damage list.
+- The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
 - Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data). Replay drops those entries, and only logs their inodes.
@@ -101,6 +104,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Names and permissions
 
+- A live upgrade ends the refresh of owners that follows a rejoin. Protocol 1.3 does not yet require authenticated frames.
 - Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins, and a leaked secret cannot be
   replaced ([security](../docs/security.md#trust-model)).
 - Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
@@ -259,15 +263,20 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
-- No test reaches a congested slot table, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
+- These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `failed_ring_write_truncates`, `untraced_efault_write_truncates`, `inflated_size_stays_hidden`,
+  `inflated_size_moves_end_lock`, `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
+- `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
+- The simulator's client accepts every `kErrorInterrupted`, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
+- The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
+- Simulator seed 1001082 gave a stale lookup on an intermediate commit. It passes now, and was not traced.
+- No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
   The scenarios and the fuzzers have not run under sanitizers for 1.2, nor anything under ThreadSanitizer.
-- No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`, or that a rollback right after a recovery
-  inserts the pending names of the lost node. That relies on `check_no_extensions()`, which adopts the slot first.
+- No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`.
 - Only chaos runs test four fixes: the wait for a starved worker that refreshes permissions, the two bounds of a stop, and the omitted scan after an abort.
 - The chaos verdict counts a pause of the whole disk toward a stall, and allows a fenced node's failed call only 1 s after its rejoin. Either can
   fail a correct run. It accepts the first sync's `EIO` after an outage without proof of a loss.
@@ -283,7 +292,6 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - The drain of `DroppedPageMonitor` has no test.
 - `bench history` forks three children per mount from its large process, which is not measured with 1,000 mounts. It checks
   no atomic instruction, change time or scratch file's directory time, and no load on a node whose daemon is stopped.
-  With 1.1.1 in the cluster, the scripts run its five newest workloads [only in part of the run](checker-exemptions.md).
 - The simulator does not invert `ScratchPredictor` or the read-modify-write detection, and its history has no times or
   permissions, so it cannot notice a missing `invalidate_attributes()`. Its cache hits are few: about 9 per seed.
 - `malloc_calls` omits the worker threads, and includes the requests of the sampler ([counters](release-compatibility.md#counters)).

@@ -265,7 +265,8 @@ Result<> SampleVolume::verify_usable(bool may_have_overwritten_data) {
     // Data fails its checksums if the extents of its file are valid but wrong.
     const bool has_detected_wrong_data =
         !file && file.error().message.starts_with("data at offset") &&
-        (may_have_overwritten_data || damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number));
+        (may_have_overwritten_data ||
+         damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number));
     if (!file && !has_detected_wrong_data) {
       return add_context(file.error(), path);
     }

@@ -11,7 +11,7 @@ import os
 import time
 from collections.abc import Callable
 
-from fault_cluster import Cluster, exit_with_verdict, get_time, run_rollfs, write_file
+from fault_cluster import Cluster, exit_with_verdict, get_time, write_file
 
 HEADER_SIZE, RECORD, DURATION = 8, b"frame finished.\n", 10
 
