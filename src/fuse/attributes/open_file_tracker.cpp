@@ -75,6 +75,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   if (std::exchange(request.end_check, EndCheck::kNone) == EndCheck::kBlocking) {
     // Nothing is written, and a repeated call is unambiguous unless the size changes again.
     count_probe("fuse.ambiguous_write_refused");
+    sizes_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
     CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
     co_return make_error(EINTR);
   }

@@ -39,12 +39,13 @@ def write_records(directory: str, node: int, header_flags: int) -> list[int]:
                 ring.submit_entry(IORING_OP_WRITEV, 0, descriptor, offset, address, 1, 0)
                 if not IS_CONTROL:
                     vector[:] = (0, 0)
-                results.append(ring.wait_for_result())
-                if results[-1] == RECORD_SIZE:
+                result = ring.wait_for_result()
+                if result != -errno.EINTR:
                     break
+            results.append(result)
         os.fsync(descriptor)
         os.close(descriptor)
-    return [result for result in results if result not in (RECORD_SIZE, -errno.EINTR)]
+    return [result for result in results if result != RECORD_SIZE]
 
 
 def main(header_flags: int = 0) -> int:
@@ -56,11 +57,11 @@ def main(header_flags: int = 0) -> int:
         results = pool.starmap(
             write_records, [(cluster.get_path(node), node, header_flags) for node in (0, 1)]
         )
-        wrong_count = sum(read_file(path) != expected for path in paths)
+        wrong_contents = [content for content in map(read_file, paths) if content != expected]
     errors = results[0] + results[1]
     print(f"failed writes: expected 0, actual {len(errors)} with the results {set(errors)}")
-    print(f"files of {FILE_COUNT} with lost records: expected 0, actual {wrong_count}")
-    return int(bool(errors) or wrong_count > 0)
+    print(f"files of {FILE_COUNT} with lost records: expected none, actual {wrong_contents}")
+    return int(bool(errors or wrong_contents))
 
 
 if __name__ == "__main__":
