@@ -143,7 +143,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Without root, `sendfile` can [stall](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
 - The signal for lost stores also [kills a process](bugs/lease_loss_kills_reader.md) that is unmapping a read-only mapping of an `O_RDWR` descriptor.
 - A node whose daemon does not run inflates no size. Without a lease, a `SEEK_END` lock uses the last size seen.
-- Under protocol 1.1, `ETXTBSY` is local. Descriptors that 1.1.1 opened do not count for it, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
+- Descriptors that 1.1.1 opened do not count for `ETXTBSY`, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
 - A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
@@ -170,6 +170,13 @@ Tester models reported these on a development version whose commits are lost. Th
 - Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
 
 ## Missed targets
+
+### The fixes of 1.3
+
+- `src/fuse` has about 24,600 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
+- In two of three runs on a new cluster of 64 nodes, the scratch p99 was about 300 ms, against 29 to 42 ms in 1.2.1. Not traced ([cost](verification-1.3.md#cost)).
+- No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run, and the recorded profiles are outdated.
+- Not measured: the rate of appends, and the cost of checksums to sequential I/O on its own.
 
 ### Stalls
 
@@ -236,7 +243,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
-- **Quotas, data checksums, and change notification across nodes.**
+- **Quotas, and change notification across nodes.**
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).
@@ -267,6 +274,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   `inflated_size_moves_end_lock`, `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
 - The simulator's client accepts every `kErrorInterrupted`, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
+- `SampleVolume::verify_usable` accepts a checksum error in any damaged file, so it would miss a repair that writes wrong checksums for one.
+- `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
 - Simulator seed 1001082 gave a stale lookup on an intermediate commit. It passes now, and was not traced.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).

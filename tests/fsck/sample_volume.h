@@ -43,7 +43,8 @@ class SampleVolume {
   // Reads all files, and changes those in /scratch. Any call may fail, but must return.
   Result<> use_damaged_volume();
   Result<RepairReport> repair();
-  // Requires a clean volume on which every file is readable and a crash loses nothing.
+  // Requires a clean volume on which every file is readable and a crash loses nothing. A damaged
+  // file may fail its checksums, and with `may_have_overwritten_data` any file may.
   Result<> verify_usable(bool may_have_overwritten_data = false);
   // Requires each undamaged file to be unchanged, and at its path unless a directory on that path
   // was damaged.
