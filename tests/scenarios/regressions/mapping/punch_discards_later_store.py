@@ -1,7 +1,7 @@
 """A store that follows the load of a hole punch's zeros survives, or msync fails (MAP-1, DUR-8).
 
-A process waits until its mapping shows the hole, and stores to it. With --control, it first waits
-for the return of fallocate.
+A process waits until its mapping shows the hole, and stores to it. In every second round, the hole
+covers only a part of that page. With --control, it first waits for the return of fallocate.
 """
 
 import ctypes
@@ -18,9 +18,9 @@ SIZE, PUNCH_MODE, DURATION_S = 16 * MIB, 3, 10
 
 
 def store_to_hole(mapping: mmap.mmap, has_returned: mmap.mmap) -> None:
-    while mapping[-1] != 0 or ("--control" in sys.argv and not has_returned[0]):
+    while mapping[-2] != 0 or ("--control" in sys.argv and not has_returned[0]):
         pass
-    mapping[-1] = 2
+    mapping[-2] = 2
     try:
         mapping.flush()
     except OSError as error:
@@ -41,13 +41,13 @@ def main() -> int:
                 )
                 writer.start()
                 assert all(mapping[:: mmap.PAGESIZE]), "the file has a hole before the punch"
-                offset, length = ctypes.c_long(0), ctypes.c_long(SIZE)
+                offset, length = ctypes.c_long(0), ctypes.c_long(SIZE - round_count % 2)
                 assert libc.fallocate(file.fileno(), PUNCH_MODE, offset, length) == 0
                 has_returned[0] = 1
                 writer.join()
                 assert writer.exitcode in (0, errno.EIO), f"unexpected {writer.exitcode=}"
                 round_count += 1
-                lost_count += writer.exitcode == 0 and os.pread(file.fileno(), 1, SIZE - 1) != b"\2"
+                lost_count += writer.exitcode == 0 and os.pread(file.fileno(), 1, SIZE - 2) != b"\2"
     print(f"lost stores: expected 0, actual {lost_count} with {round_count=}")
     return int(lost_count > 0)
 
