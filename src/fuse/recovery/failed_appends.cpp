@@ -14,10 +14,27 @@ namespace {
 
 constexpr SnapshotSection kSection{"fuse.failed_appends", SectionKind::kCritical};
 
-// The kernel splits a call only when a WRITE is full. Each buffer can add two partial pages.
-bool may_be_full_write(uint64_t size, uint64_t buffer_count) {
+// Returns nothing unless `call` is a synchronous write.
+std::optional<uint64_t> count_buffers(const std::optional<BlockedSystemCall>& call) {
+  switch (call ? call->number : -1) {
+    case SYS_write:
+    case SYS_pwrite64:
+      return 1;
+    case SYS_writev:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+      return call->arguments[2];
+    default:
+      return std::nullopt;
+  }
+}
+
+// The kernel splits a call only when a WRITE is full, so none has fewer pages than the next one.
+// Each buffer can add two partial pages.
+bool may_be_full_write(uint64_t size, uint64_t next_size, uint64_t buffer_count) {
   constexpr uint64_t kMinPageLimit = 32;  // FUSE_DEFAULT_MAX_PAGES_PER_REQ
-  return (size / ::getpagesize()) + (2 * buffer_count) >= kMinPageLimit;
+  const uint64_t page_size = ::getpagesize();
+  return (size / page_size) + (2 * buffer_count) >= std::max(kMinPageLimit, next_size / page_size);
 }
 
 bool is_ring_request(const Request& request, const std::optional<BlockedSystemCall>& call) {
@@ -27,15 +44,16 @@ bool is_ring_request(const Request& request, const std::optional<BlockedSystemCa
 
 // False if the WRITE `request` is known to have an offset, or to be the first one of its call.
 bool may_continue_append(const Request& request, const std::optional<BlockedSystemCall>& call,
-                         std::optional<uint32_t> last_write_size) {
+                         const LockHistory& history) {
   const auto input = request.get_argument<fuse_write_in>();
   if (call && (call->number == SYS_write || call->number == SYS_pwrite64) &&
       call->arguments[2] == input.size) {
     return false;
   }
-  if (call && last_write_size &&
-      (call->number == SYS_writev || call->number == SYS_pwritev || call->number == SYS_pwritev2) &&
-      !may_be_full_write(*last_write_size, call->arguments[2])) {
+  if (const std::optional<uint64_t> buffer_count = count_buffers(call);
+      history.last_write_size &&
+      (history.next_append_offset != input.offset ||
+       (buffer_count && !may_be_full_write(*history.last_write_size, input.size, *buffer_count)))) {
     return false;
   }
   if ((input.flags & O_APPEND) != 0 || request.overrides_append_mode) {
@@ -45,7 +63,7 @@ bool may_continue_append(const Request& request, const std::optional<BlockedSyst
     return (call->arguments[5] & RWF_APPEND) != 0;
   }
   // A resent WRITE has not been compared with the cached size.
-  return (request.is_resent() || request.may_append()) && last_write_size != 0 &&
+  return (request.is_resent() || request.may_append()) &&
          (!call || call->number == SYS_io_submit || is_ring_request(request, call));
 }
 
@@ -96,7 +114,7 @@ void FailedAppends::record_io_error(const Request& request) {
     return;
   }
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(request.header.pid);
-  if (may_continue_append(request, call, sizes_.get_lock_history(caller->inode).last_write_size)) {
+  if (may_continue_append(request, call, sizes_.get_lock_history(caller->inode))) {
     if (is_ring_request(request, call)) {
       caller->thread_id = 0;  // Any thread can run the next submission.
     }

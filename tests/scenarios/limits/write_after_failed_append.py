@@ -1,0 +1,71 @@
+"""After a large append has returned EIO, the next write fails only if that append can be taken for
+the rest of the previous one. The write after that succeeds.
+
+Node 1 loses the disk until the appends time out, and rejoins.
+"""
+
+import errno
+import mmap
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from fault_cluster import MIB, ControlledCluster, exit_with_verdict
+
+BUFFER = memoryview(mmap.mmap(-1, 3 * MIB))
+# The size of the previous append, and whether an fsync follows it.
+CASES = {
+    "first": (0, False),
+    "after_small": (100, False),
+    "after_large": (MIB + MIB // 2, False),
+    "after_fsync": (2 * MIB, True),
+    "after_full_request": (2 * MIB, False),
+}
+BARRIER = threading.Barrier(len(CASES) + 1, timeout=150)
+
+
+def try_append(descriptor: int, size: int) -> int | None:
+    try:
+        assert os.write(descriptor, BUFFER[:size]) == size, "the write was short"
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+def run_case(path: str, previous_size: int, is_synchronized: bool) -> list[int | None]:
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND)
+    assert try_append(descriptor, previous_size) == 0, "the first append failed"
+    if is_synchronized:
+        os.fsync(descriptor)
+    BARRIER.wait()
+    BARRIER.wait()
+    error_codes = [try_append(descriptor, len(BUFFER))]
+    BARRIER.wait()
+    BARRIER.wait()
+    error_codes += [try_append(descriptor, 1), try_append(descriptor, 1)]
+    os.close(descriptor)
+    return error_codes
+
+
+def main() -> int:
+    with ControlledCluster(3) as cluster, ThreadPoolExecutor(len(CASES)) as executor:
+        futures = {
+            case: executor.submit(run_case, cluster.get_path(1, case), *arguments)
+            for case, arguments in CASES.items()
+        }
+        BARRIER.wait()
+        cluster.control_node(1, "disconnect-disk")
+        BARRIER.wait()
+        BARRIER.wait()
+        cluster.control_node(1, "reconnect-disk")
+        cluster.wait_until_healthy()
+        BARRIER.wait()
+        actual = {case: future.result() for case, future in futures.items()}
+    expected = {case: [errno.EIO, 0, 0] for case in CASES}
+    expected["after_full_request"] = [errno.EIO, errno.EIO, 0]
+    print(f"error codes: {expected=} {actual=}")
+    return int(actual != expected)
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
