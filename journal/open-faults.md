@@ -17,7 +17,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Lost or misplaced data
 
-- A store to the punched bytes of a page that a concurrent hole punch covers in part can be zeroed [without an error](recorded-losses.md#hole-punches).
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
   [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
 - On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
@@ -97,7 +96,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
-- After an append has returned `EIO`, the [next write can fail too](bugs/failed_writev_fails_next_write.md).
 - With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.

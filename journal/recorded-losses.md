@@ -59,7 +59,9 @@ can store to the page before the woken caller runs.
 The first version recognized readahead by its size, and `punch_fails_intact_msync` failed 8 of 95 runs: readahead has a single page if its
 neighbors are cached. A READ now also counts as readahead if its thread is seen not to wait for it.
 
-A page that the hole covers only in part is exempt too, because an error would hit programs that use its other bytes.
+A page that the hole covers only in part was exempt at first, because an error also hits programs that use its other bytes. That lost 5 of 12 stores
+silently, so it now counts too. Serving its old data, for the kernel to zero, was rejected. A READ that arrives after the reply can be for a page that the caller has
+passed, a write-back before the zeroing would restore the old bytes, and a `pread` shows the zeros earlier all the same.
 
 ## Watched pages across an upgrade
 

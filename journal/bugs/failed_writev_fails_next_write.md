@@ -8,10 +8,10 @@
 **Cause:** The total size of a vector is not among the arguments of the call, so the failed WRITE counted as a later
 part, whose error the kernel discards.
 
-**Fix:** A WRITE is the first of its call if the previous WRITE of the file cannot have had 32 pages. This assumes
-that `fs.fuse.max_pages_limit` is at least 32. The second error remains after a large write, with 16 or more
-buffers, and if an earlier daemon served the previous write. Reading the vector could block the event loop.
+**Fix:** A WRITE is the first of its call if it does not start at the end of the previous one, if that call is known to have
+ended, or if that WRITE cannot have been full: it had under 32 pages, or fewer than this one. The [other cases](../../docs/limits.md#data)
+equal a later part. The descriptor's position does not tell them apart, since it can equal the offset of a later part after a truncation.
 
 **Cost:** Eight bytes per cached size.
 
-**Test:** `tests/scenarios/regressions/sizes/failed_writev_fails_next_write.py`.
+**Test:** `tests/scenarios/regressions/sizes/failed_writev_fails_next_write.py` and `limits/write_after_failed_append.py`.

@@ -1,9 +1,9 @@
 // The part of WritablePages that reports the stores which a hole punch can discard.
 //
-// After the reply, fuse_file_fallocate() removes the pages of the range without a write-back, zeroes
-// its parts of other pages, and does not exclude faults. So a READ of such a page waits until the
-// call has ended. But if the call waits for that page, the READ must be served first, and a store to
-// the page can then vanish.
+// After the reply, fuse_file_fallocate() removes the pages of the range without a write-back,
+// zeroes its parts of other pages, and does not exclude faults. So a READ of such a page waits
+// until the call has ended. But if the call waits for that page, the READ must be served first, and
+// a store to the page can then vanish.
 #include <linux/falloc.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -71,11 +71,11 @@ void WritablePages::begin_hole_punch(File& file, const Request& request) const {
   const uint64_t page_size = ::getpagesize();
   const FileRange pages{input.offset / page_size * page_size,
                         round_up(input.offset + input.length, page_size)};
-    file.hole_punch = std::make_shared<HolePunch>(HolePunch{
-        pages, request.header.pid,
-        services_.workers.start_job([channel = services_.writer.get_channel(), inode = file.inode] {
-          channel.wait_for_inode_lock(inode);
-        })});
+  file.hole_punch = std::make_shared<HolePunch>(HolePunch{
+      pages, request.header.pid,
+      services_.workers.start_job([channel = services_.writer.get_channel(), inode = file.inode] {
+        channel.wait_for_inode_lock(inode);
+      })});
 }
 
 // The sender of such a request holds the kernel's inode lock, and can wait for a page READ.
