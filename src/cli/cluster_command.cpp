@@ -9,6 +9,8 @@
 #include "tools/cluster/chaos.h"
 #include "tools/cluster/faults.h"
 #include "tools/cluster/lifecycle.h"
+#include "tools/cluster/periodic_fault.h"
+#include "tools/cluster/stop_signals.h"
 
 namespace rollfs {
 namespace {
@@ -25,6 +27,8 @@ struct ClusterArguments {
   NodeIndexes node_indexes;
   std::string node_action;
   Duration duration{};
+  Duration latency{};
+  DutyCycle cycle;
   double error_rate = 0;
   uint64_t skip_count = 0;
   bool disconnects_disk = false;
@@ -99,6 +103,26 @@ Result<> run_pause_disk(const ClusterArguments& arguments) {
 Result<> run_disk_errors(const ClusterArguments& arguments) {
   const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
   return set_disk_error_rate(cluster, arguments.get_optional_node(), arguments.error_rate);
+}
+
+Result<> run_slow_disk(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return set_disk_path_latency(cluster, arguments.get_optional_node(), arguments.latency);
+}
+
+// Locks the directory only meanwhile, so that the fault does not delay `cluster down`.
+Result<std::unique_ptr<PeriodicFault>> start_periodic_fault(const ClusterArguments& arguments,
+                                                            PeriodicFaultKind kind) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return PeriodicFault::start(cluster, arguments.node_indexes[0], kind, arguments.cycle);
+}
+
+template <PeriodicFaultKind kKind>
+Result<> run_periodic_fault(const ClusterArguments& arguments) {
+  const StopSignals stop_signals;
+  const std::unique_ptr<PeriodicFault> fault = TRY(start_periodic_fault(arguments, kKind));
+  std::ignore = stop_signals.wait_for_signal(arguments.duration);
+  return fault->stop();
 }
 
 Result<> run_power_cycle_disk(const ClusterArguments& arguments) {
@@ -186,6 +210,17 @@ class ClusterParser {
         ->check(CLI::Range(0.0, 1.0));
     add_index_option(errors, "--node", "Affect only this node");
 
+    CLI::App& slow = add_command("slow-disk", "Add latency to each disk command", run_slow_disk);
+    add_parsed_option(slow, "--latency", arguments_->latency, parse_duration,
+                      "At most 10s; 0s ends the fault")
+        ->required();
+    add_index_option(slow, "--node", "Affect only this node");
+
+    add_cycle_options(add_command("periodic-pause", "Pause and resume a node in a cycle",
+                                  run_periodic_fault<PeriodicFaultKind::kPause>));
+    add_cycle_options(add_command("flap-link", "Isolate and reconnect a node in a cycle",
+                                  run_periodic_fault<PeriodicFaultKind::kIsolation>));
+
     add_command("power-cycle-disk", "Lose, reorder and tear the writes that are not durable",
                 run_power_cycle_disk);
 
@@ -245,6 +280,19 @@ class ClusterParser {
     return command.add_option_function<NodeIndex>(
         name, [arguments = arguments_](NodeIndex index) { arguments->node_indexes = {index}; },
         description);
+  }
+
+  void add_cycle_options(CLI::App& command) {
+    add_index_option(command, "--node", "Index of the node, from 0")->required();
+    add_parsed_option(command, "--down", arguments_->cycle.fault_duration, parse_duration,
+                      "Length of each fault, such as 2s")
+        ->required();
+    add_parsed_option(command, "--up", arguments_->cycle.gap_duration, parse_duration,
+                      "Time between two faults, such as 100ms")
+        ->required();
+    add_parsed_option(command, "--duration", arguments_->duration, parse_duration,
+                      "The command then ends the fault and returns")
+        ->required();
   }
 
   void add_node_options(CLI::App& command) {

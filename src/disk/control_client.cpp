@@ -33,6 +33,11 @@ Task<Result<>> DiskControlClient::set_latency(Duration latency, Duration jitter)
       {.opcode = DiskOpcode::kSetLatency, .argument = latency.count(), .size = jitter.count()}, {});
 }
 
+Task<Result<>> DiskControlClient::set_path_latency(Duration latency, std::string label) {
+  return inject_fault({.opcode = DiskOpcode::kSetPathLatency, .argument = latency.count()},
+                      std::move(label));
+}
+
 Task<Result<>> DiskControlClient::inject_power_loss() {
   return inject_fault({.opcode = DiskOpcode::kInjectPowerLoss}, {});
 }

@@ -24,6 +24,8 @@ class DiskControlClient {
   Task<Result<>> set_error_rate(double error_rate, std::string label = {});
   // Delays each command by `latency` plus a uniformly distributed part of `jitter`.
   Task<Result<>> set_latency(Duration latency, Duration jitter);
+  // Delays each command of `label` by `latency`, in addition to set_latency().
+  Task<Result<>> set_path_latency(Duration latency, std::string label = {});
   // Loses, reorders and tears the writes that are not durable, and closes every connection.
   // Reservations persist, and the disk is available again at once.
   Task<Result<>> inject_power_loss();

@@ -52,6 +52,7 @@ enum class DiskOpcode : uint8_t {
   kHoldWriteAndFailOver = 39,
   kHoldWriteAndLoseDisk = 40,
   kReleaseWrites = 41,
+  kSetPathLatency = 42,
 };
 
 // What an initiator experiences when the target starts to hold its writes.

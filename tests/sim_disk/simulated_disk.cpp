@@ -105,6 +105,10 @@ void SimulatedDisk::set_latency(Duration latency, Duration jitter) {
   CHECK(state_->target->set_latency(latency, jitter));
 }
 
+void SimulatedDisk::set_path_latency(Duration latency, const std::string& label) {
+  CHECK(state_->target->set_path_latency(label, latency));
+}
+
 void SimulatedDisk::inject_power_loss() {
   CHECK(state_->target->inject_power_loss(state_->environment.random));
 }

@@ -40,6 +40,7 @@ class SimulatedDisk {
   void set_disk_lost(bool is_lost, const std::string& label = {});
   void set_error_rate(double error_rate, const std::string& label = {});
   void set_latency(Duration latency, Duration jitter);
+  void set_path_latency(Duration latency, const std::string& label = {});
   void inject_power_loss();
   void hold_write(const std::string& label, WriteHold hold);
   size_t release_writes();

@@ -3,13 +3,14 @@
 #include <sys/wait.h>
 
 #include <algorithm>
-#include <csignal>
 #include <random>
 
 #include "node/control/control_client.h"
 #include "tools/cluster/faults.h"
 #include "tools/cluster/lifecycle.h"
+#include "tools/cluster/periodic_fault.h"
 #include "tools/cluster/polling.h"
+#include "tools/cluster/stop_signals.h"
 
 namespace rollfs {
 namespace {
@@ -19,21 +20,34 @@ constexpr Duration kMaxHealthyInterval = 3s;
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr uint64_t kOverlapPercentage = 30;
 constexpr double kDiskErrorRate = 0.02;
+constexpr auto kPathLatencies = std::to_array<Duration>({100ms, 500ms, 2s, 3500ms});
+constexpr auto kPauseCycles =
+    std::to_array<DutyCycle>({{90ms, 10ms}, {380ms, 2ms}, {2s, 5ms}, {4s, 50ms}});
+constexpr auto kIsolationCycles = std::to_array<DutyCycle>({{500ms, 500ms}, {2s, 100ms}});
 
 enum class FaultScope : uint8_t { kOneNode, kSomeNodes, kDisk };
 
 struct Fault {
   NodeIndexes nodes;  // Empty if the scope is kDisk.
   Duration duration{};
+
+  // The duration is random, so this selects one of `variants` at random.
+  [[nodiscard]] auto select_variant(const auto& variants) const {
+    return variants[duration / 1ms % variants.size()];
+  }
 };
 
 struct FaultKind {
   std::string_view name;
   FaultScope scope;
-  Result<> (*inject)(const ClusterDirectory& cluster, const Fault& fault);
+  Result<> (*inject)(const ClusterDirectory& cluster, const Fault& fault) = nullptr;
   bool ends_processes = false;
   bool blocks_peers = false;  // A second fault of this kind would replace the first.
   bool holds_write = false;   // The disk executes it after the recovery, before the next round.
+  bool delays_disk = false;
+  // These two replace `inject`.
+  PeriodicFaultKind periodic_kind{};
+  std::span<const DutyCycle> cycles;
 };
 
 template <PathFailure kFailure>
@@ -42,7 +56,7 @@ Result<> hold_random_write(const ClusterDirectory& cluster, const Fault& fault) 
   return hold_write(cluster, fault.nodes[0], kFailure, fault.duration / 1ms % kMaxSkipCount);
 }
 
-constexpr std::array<FaultKind, 15> kFaultKinds{{
+constexpr std::array<FaultKind, 18> kFaultKinds{{
     {.name = "kill",
      .scope = FaultScope::kOneNode,
      .inject = [](const auto& cluster,
@@ -121,18 +135,46 @@ constexpr std::array<FaultKind, 15> kFaultKinds{{
      .scope = FaultScope::kOneNode,
      .inject = hold_random_write<PathFailure::kDiskLoss>,
      .holds_write = true},
+    {.name = "slow-node-disk",
+     .scope = FaultScope::kOneNode,
+     .inject =
+         [](const auto& cluster, const auto& fault) {
+           return set_disk_path_latency(cluster, fault.nodes[0],
+                                        fault.select_variant(kPathLatencies));
+         },
+     .delays_disk = true},
+    {.name = "periodic-pause",
+     .scope = FaultScope::kOneNode,
+     .periodic_kind = PeriodicFaultKind::kPause,
+     .cycles = kPauseCycles},
+    {.name = "flap-link",
+     .scope = FaultScope::kOneNode,
+     .blocks_peers = true,
+     .periodic_kind = PeriodicFaultKind::kIsolation,
+     .cycles = kIsolationCycles},
 }};
+
+nlohmann::json describe_injection(const FaultKind& kind, const Fault& fault) {
+  nlohmann::json event{{"event", "inject"},
+                       {"fault", kind.name},
+                       {"nodes", fault.nodes},
+                       {"duration_ms", fault.duration / 1ms}};
+  if (kind.delays_disk) {
+    event["latency_ms"] = fault.select_variant(kPathLatencies) / 1ms;
+  }
+  if (!kind.cycles.empty()) {
+    const DutyCycle cycle = fault.select_variant(kind.cycles);
+    event["down_ms"] = cycle.fault_duration / 1ms;
+    event["up_ms"] = cycle.gap_duration / 1ms;
+  }
+  return event;
+}
 
 // Locks the directory only during each step, so that `cluster down` can end a run.
 class ChaosRun {
  public:
   ChaosRun(const std::filesystem::path& path, const ChaosOptions& options, std::ostream& output)
-      : path_(path), options_(options), output_(output), generator_(options.seed) {
-    sigemptyset(&stop_signals_);
-    sigaddset(&stop_signals_, SIGINT);
-    sigaddset(&stop_signals_, SIGTERM);
-    sigprocmask(SIG_BLOCK, &stop_signals_, nullptr);
-  }
+      : path_(path), options_(options), output_(output), generator_(options.seed) {}
 
   Result<> run() {
     TRY(select_targets_and_kinds());
@@ -163,9 +205,13 @@ class ChaosRun {
       TRY(cluster.check_node_index(index));
     }
     const bool may_hold_writes = TRY(tolerates_late_writes(cluster));
+    // The stand-in of release 1.2.1 lacks this fault.
+    const bool may_delay_disk = set_disk_path_latency(cluster, std::nullopt, {}).has_value();
     for (const FaultKind& kind : kFaultKinds) {
+      const bool is_default =
+          (may_hold_writes || !kind.holds_write) && (may_delay_disk || !kind.delays_disk);
       const bool is_selected = options_.fault_names.empty()
-                                   ? may_hold_writes || !kind.holds_write
+                                   ? is_default
                                    : std::ranges::count(options_.fault_names, kind.name) > 0;
       if (is_selected && (!kind.blocks_peers || node_count_ > 1)) {
         kinds_.push_back(&kind);
@@ -205,21 +251,29 @@ class ChaosRun {
 
   Result<> inject_fault(const FaultKind& kind, const Fault& fault) {
     const ClusterDirectory cluster = TRY(open_cluster());
-    write_event({{"event", "inject"},
-                 {"fault", kind.name},
-                 {"nodes", fault.nodes},
-                 {"duration_ms", fault.duration / 1ms}});
+    write_event(describe_injection(kind, fault));
     has_held_writes_ |= kind.holds_write;
     if (kind.ends_processes) {
       stopped_nodes_.insert(stopped_nodes_.end(), fault.nodes.begin(), fault.nodes.end());
     }
-    return kind.inject(cluster, fault);
+    if (kind.cycles.empty()) {
+      return kind.inject(cluster, fault);
+    }
+    std::unique_ptr<PeriodicFault> periodic_fault = TRY(PeriodicFault::start(
+        cluster, fault.nodes[0], kind.periodic_kind, fault.select_variant(kind.cycles)));
+    periodic_faults_.push_back(std::move(periodic_fault));
+    return {};
   }
 
   Result<> heal_faults() {
     const ClusterDirectory cluster = TRY(open_cluster());
     write_event({{"event", "heal"}, {"restarted_nodes", stopped_nodes_}});
+    Result<> repetition;
+    for (const auto& periodic_fault : std::exchange(periodic_faults_, {})) {
+      repetition = repetition ? periodic_fault->stop() : repetition;
+    }
     TRY(heal_cluster(cluster));
+    TRY(std::move(repetition));
     while (::waitpid(-1, nullptr, WNOHANG) > 0) {
       // Reaps the nodes that an earlier round started.
     }
@@ -287,8 +341,7 @@ class ChaosRun {
   void sleep_unless_ended(Duration duration) {
     const TimePoint now = std::chrono::steady_clock::now();
     const Duration timeout = std::clamp(deadline_ - now, Duration{}, duration);
-    const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    if (::sigtimedwait(&stop_signals_, nullptr, &interval) > 0) {
+    if (stop_signals_.wait_for_signal(timeout)) {
       deadline_ = now;
     }
   }
@@ -302,12 +355,13 @@ class ChaosRun {
   const ChaosOptions& options_;
   std::ostream& output_;
   std::mt19937_64 generator_;
-  sigset_t stop_signals_{};
+  StopSignals stop_signals_;
   TimePoint deadline_;
   size_t node_count_ = 0;
   NodeIndexes targets_;
   std::vector<const FaultKind*> kinds_;
   NodeIndexes stopped_nodes_;
+  std::vector<std::unique_ptr<PeriodicFault>> periodic_faults_;
   bool has_held_writes_ = false;
   uint64_t late_write_count_ = 0;
 };

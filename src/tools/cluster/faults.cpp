@@ -43,6 +43,11 @@ Task<Result<>> end_disk_faults(DiskControlClient& client, NodeIndexes indexes) {
     CO_TRY(co_await client.pause_commands({}, label));
     CO_TRY(co_await client.set_disk_lost(false, label));
     CO_TRY(co_await client.set_error_rate(0, label));
+    // The stand-in of release 1.2.1 lacks this fault.
+    if (Result<> result = co_await client.set_path_latency({}, label);
+        !result && result.error().code != EOPNOTSUPP) {
+      co_return result;
+    }
   }
   co_return {};
 }
@@ -148,6 +153,13 @@ Result<> set_disk_error_rate(const ClusterDirectory& cluster, std::optional<Node
                              double error_rate) {
   return send_disk_request(cluster, [&](DiskControlClient& client) {
     return client.set_error_rate(error_rate, get_disk_label(index));
+  });
+}
+
+Result<> set_disk_path_latency(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
+                               Duration latency) {
+  return send_disk_request(cluster, [&](DiskControlClient& client) {
+    return client.set_path_latency(latency, get_disk_label(index));
   });
 }
 

@@ -23,6 +23,8 @@ Result<> pause_disk(const ClusterDirectory& cluster, std::optional<NodeIndex> in
                     Duration duration);
 Result<> set_disk_error_rate(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
                              double error_rate);
+Result<> set_disk_path_latency(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
+                               Duration latency);
 
 Result<> set_disk_disconnected(const ClusterDirectory& cluster, NodeIndex index,
                                bool is_disconnected);

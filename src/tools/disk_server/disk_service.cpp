@@ -73,6 +73,8 @@ Result<> DiskService::inject_fault(const DiskRequest& request) {
       return target_.set_error_rate(label, argument);
     case DiskOpcode::kSetLatency:
       return target_.set_latency(Duration(argument), Duration(request.header.size.value()));
+    case DiskOpcode::kSetPathLatency:
+      return target_.set_path_latency(label, Duration(argument));
     case DiskOpcode::kInjectPowerLoss:
       return target_.inject_power_loss(environment_.random);
     case DiskOpcode::kGrow:

@@ -112,7 +112,9 @@ Result<> DiskTarget::enqueue_command(CommandQueue& queue, DiskRequest request, T
   TRY(validate_request(request, image_.get_geometry()));
   const std::shared_lock lock(mutex_);
   const Duration jitter = jitter_ > 0s ? Duration(random.generate_below(jitter_.count())) : 0s;
-  queue.commands_.emplace(now + latency_ + jitter, CommandQueue::Command{std::move(request)});
+  const Duration latency =
+      latency_ + faults_.get_effective_faults(queue.identity_.label).path_latency;
+  queue.commands_.emplace(now + latency + jitter, CommandQueue::Command{std::move(request)});
   return {};
 }
 
@@ -233,6 +235,14 @@ Result<> DiskTarget::set_latency(Duration latency, Duration jitter) {
   const std::scoped_lock lock(mutex_);
   latency_ = latency;
   jitter_ = jitter;
+  return {};
+}
+
+Result<> DiskTarget::set_path_latency(const std::string& label, Duration latency) {
+  TRY(validate_duration("latency", latency, kMaxLatency));
+  const std::scoped_lock lock(mutex_);
+  InitiatorFaults* faults = TRY(get_fault_entry(label));
+  faults->path_latency = latency;
   return {};
 }
 

@@ -79,6 +79,7 @@ class DiskTarget {
   Result<> set_disk_lost(const std::string& label, bool is_lost);
   Result<> set_error_rate(const std::string& label, uint64_t scaled_error_rate);
   Result<> set_latency(Duration latency, Duration jitter);
+  Result<> set_path_latency(const std::string& label, Duration latency);
   Result<> inject_power_loss(Random& random);
   Result<> hold_write(const std::string& label, WriteHold hold);
   Result<size_t> release_writes();

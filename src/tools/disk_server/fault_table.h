@@ -13,6 +13,7 @@ struct InitiatorFaults {
   TimePoint pause_end = TimePoint::min();
   bool is_disk_lost = false;
   uint64_t scaled_error_rate = 0;  // The probability times kErrorRateScale.
+  Duration path_latency{};
 };
 
 class FaultTable {
@@ -31,7 +32,8 @@ class FaultTable {
     const InitiatorFaults common = find_entry({});
     const InitiatorFaults own = find_entry(label);
     return {std::max(common.pause_end, own.pause_end), common.is_disk_lost || own.is_disk_lost,
-            std::max(common.scaled_error_rate, own.scaled_error_rate)};
+            std::max(common.scaled_error_rate, own.scaled_error_rate),
+            std::max(common.path_latency, own.path_latency)};
   }
 
  private:
