@@ -18,3 +18,5 @@ for any other replacement, with a flag of `linkat`, and for an untraced caller.
 1 s later.
 
 **Test:** `regressions/link_of_replaced_name_enoent.py`.
+
+On ext4, the same race of two local processes failed 131 of 52,617 calls. `do_linkat` locks nothing between its lookup of the source and `vfs_link`.

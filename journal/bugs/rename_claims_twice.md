@@ -26,3 +26,7 @@ such an inode, or that has waited and directly follows the lookup of an unrelate
 one name, successful renames in 3 s fell from about 540 to 410, partly because the false ones are gone.
 
 **Test:** `regressions/rename_claims_twice.py`, `contended_renames.py`, `RenameRaceTest`.
+
+**In 1.3.0:** The check of `RENAME_NOREPLACE` also runs without a wait, if the target is new to the kernel and its directory may have changed since the
+lookup of the source. For 60 s after another node has changed a directory with cached file names, such a rename is retried at its first new name, since the retry
+uses no cached name. Meanwhile, each first lookup of a name costs an inspection of `/proc`. Tests: `NoReplaceRaceTest`.

@@ -15,4 +15,5 @@ return a false success in the race if its caller is unknown or its source is cac
 
 **Test:** `regressions/untraced_stat_detaches_mount.py`.
 
-**In 1.3.0:** A known rename also gets the substitute if the removed link had a timeout in the last 2 s. An unknown caller gets `EINTR` while the parent is locked.
+**In 1.3.0:** A known rename also gets the substitute if the removed link had a timeout in the last 60 s. With a first bound of 2 s, a stalled caller still got the false success.
+If any mount namespace has a mountpoint of that name, the rename gets `EINTR` once instead, which keeps the mount. An unknown caller gets `EINTR` while the parent is locked.

@@ -1,4 +1,6 @@
 // Renames by another node between the requests of one local call.
+#include <sys/mount.h>
+
 #include <fstream>
 
 #include "fuse/mounted_session.h"
@@ -41,6 +43,27 @@ class RenameRaceTest : public MountedSession {
 
   bool has_name(const std::string& name) { return open_file(name, O_PATH).is_valid(); }
 
+  // Returns false if the kernel does not cache `name`.
+  bool cache_name(const std::string& name) {
+    call_on_loop([&] { filesystem_.get_root().stable_since = SystemClock().get_time() - 1h; });
+    return wait_until([&] {
+      const uint64_t count = get_request_count(FUSE_LOOKUP);
+      for (size_t index = 0; index < 200; ++index) {
+        EXPECT_TRUE(has_name(name));
+      }
+      return get_request_count(FUSE_LOOKUP) < count + 200;
+    });
+  }
+
+  // Creates a file with the names "source", `target` and "third".
+  void create_links(const std::string& target) {
+    const InodeId id = create_remotely("source");
+    call_on_loop([&] {
+      filesystem_.get_file("source").attributes.link_count = 3;
+      filesystem_.get_root().entries.insert({{target, id}, {"third", id}});
+    });
+  }
+
   // The kernel keeps the directory "work" while the result is open.
   FileDescriptor create_work_directory() {
     const InodeId id = create_remotely("work", "", S_IFDIR | 0777);
@@ -70,18 +93,11 @@ TEST_F(RenameRaceTest, SourceThatMovesToTheTargetBetweenTheLookupsIsAbsent) {
 }
 
 TEST_F(RenameRaceTest, SourceWithACachedNameThatMovesToTheTargetIsAbsent) {
-  call_on_loop([&] { filesystem_.get_root().stable_since = SystemClock().get_time() - 1h; });
   for (const uint32_t type : {S_IFREG, S_IFDIR}) {
     const std::string source = fmt::format("queued{}", type);
     const std::string target = fmt::format("running{}", type);
     create_remotely(source, "", type | 0777);
-    ASSERT_TRUE(wait_until([&] {
-      const uint64_t count = get_request_count(FUSE_LOOKUP);
-      for (size_t index = 0; index < 200; ++index) {
-        EXPECT_TRUE(has_name(source));
-      }
-      return get_request_count(FUSE_LOOKUP) < count + 200;
-    }));
+    ASSERT_TRUE(cache_name(source));
     auto result = start_blocked_call("lookup", [&] { return rename_file(source, target); });
     call_on_loop([&] { move_entry(source, target); });
     unblock_calls();
@@ -91,27 +107,43 @@ TEST_F(RenameRaceTest, SourceWithACachedNameThatMovesToTheTargetIsAbsent) {
 
 // The kernel still has the file under the target, although that link was removed before the call.
 TEST_F(RenameRaceTest, CachedLinkThatMovesToAnotherFormerLinkIsAbsent) {
-  const InodeId id = create_remotely("source");
-  call_on_loop([&] {
-    filesystem_.get_file("source").attributes.link_count = 3;
-    filesystem_.get_root().entries.insert({{"target", id}, {"third", id}});
-  });
+  create_links("target");
   const FileDescriptor target = open_file("target", O_PATH);
-  call_on_loop([&] {
-    filesystem_.remove_file(kRootInode, "target");
-    filesystem_.get_root().stable_since = SystemClock().get_time() - 1h;
-  });
-  ASSERT_TRUE(wait_until([&] {
-    const uint64_t count = get_request_count(FUSE_LOOKUP);
-    for (size_t index = 0; index < 200; ++index) {
-      EXPECT_TRUE(has_name("source"));
-    }
-    return get_request_count(FUSE_LOOKUP) < count + 200;
-  }));
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "target"); });
+  ASSERT_TRUE(cache_name("source"));
   auto result = start_blocked_call("lookup", [&] { return rename_file("source", "target"); });
   call_on_loop([&] { move_entry("source", "target"); });
   unblock_calls();
   EXPECT_EQ(result.get(), ENOENT);
+}
+
+// The rename holds its cached source while the daemon is too slow to read the LOOKUP of the target.
+TEST_F(RenameRaceTest, CachedLinkThatMovesDuringALongStallIsAbsent) {
+  create_links("target");
+  const FileDescriptor target = open_file("target", O_PATH);
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "target"); });
+  ASSERT_TRUE(cache_name("source"));
+  auto result = call_on_loop([&] {
+    auto call = std::async(std::launch::async, [&] { return rename_file("source", "target"); });
+    std::this_thread::sleep_for(2500ms);
+    move_entry("source", "target");
+    return call;
+  });
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
+TEST_F(RenameRaceTest, RenameKeepsTheMountOnAFileThatHasLostACachedLink) {
+  create_links("mount point");
+  create_remotely("other");
+  const std::string path = get_path("mount point");
+  if (::mount("/etc/passwd", path.c_str(), nullptr, MS_BIND, nullptr) != 0) {
+    GTEST_SKIP() << "requires CAP_SYS_ADMIN";
+  }
+  ASSERT_TRUE(cache_name("source"));
+  call_on_loop([&] { filesystem_.remove_file(kRootInode, "source"); });
+  EXPECT_EQ(rename_file("other", "mount point"), EINTR);
+  EXPECT_EQ(rename_file("other", "mount point"), EBUSY);
+  EXPECT_EQ(get_errno(::umount(path.c_str())), 0);
 }
 
 TEST_F(RenameRaceTest, ExchangeTakesEffectAlthoughBothAttemptsAreOvertaken) {
@@ -128,10 +160,38 @@ TEST_F(RenameRaceTest, ExchangeTakesEffectAlthoughBothAttemptsAreOvertaken) {
   EXPECT_EQ(get_probe_count("fuse.inode_substituted"), 1);
 }
 
-TEST_F(RenameRaceTest, TargetThatAppearsAfterTheSourceHasGoneCausesNoEexist) {
-  if (std::ifstream("/proc/self/stack").get() == EOF) {
-    GTEST_SKIP() << "requires root, and a kernel with CONFIG_STACKTRACE";
+class NoReplaceRaceTest : public RenameRaceTest {
+ protected:
+  void SetUp() override {
+    RenameRaceTest::SetUp();
+    if (std::ifstream("/proc/self/stack").get() == EOF) {
+      GTEST_SKIP() << "requires root, and a kernel with CONFIG_STACKTRACE";
+    }
   }
+};
+
+TEST_F(NoReplaceRaceTest, TargetWhoseLockAnotherCallHasFetchedCausesNoEexist) {
+  create_remotely("source");
+  schedule_changes("lookup", {{1, [this] {
+                                 move_entry("source", "other");
+                                 filesystem_.add_file(kRootInode, "target", {.mode = S_IFREG});
+                               }}});
+  EXPECT_EQ(rename_file("source", "target", RENAME_NOREPLACE), ENOENT);
+}
+
+TEST_F(NoReplaceRaceTest, CachedSourceThatHasGoneCausesNoEexist) {
+  create_remotely("source");
+  ASSERT_TRUE(cache_name("source"));
+  auto result = start_blocked_call(
+      "lookup", [&] { return rename_file("source", "target", RENAME_NOREPLACE); });
+  await_on_loop([&] { return session_->revoke_entries(kRootInode); });
+  call_on_loop([&] { move_entry("source", "other"); });
+  create_remotely("target");
+  unblock_calls();
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
+TEST_F(NoReplaceRaceTest, TargetThatAppearsAfterTheSourceHasGoneCausesNoEexist) {
   create_remotely("source");
   schedule_changes("lookup", {{1, [this] { filesystem_.block_calls("lookup"); }}});
   auto result = std::async(std::launch::async,
@@ -157,6 +217,23 @@ TEST_F(RenameRaceTest, OtherCallsFindTheFileUnderItsNewName) {
   ASSERT_TRUE(has_name("old"));
   call_on_loop([&] { move_entry("old", "new"); });
   EXPECT_EQ(read_text(open_file("new")), "data");
+}
+
+// A limit: __d_unalias() only tries the mutex that every rename between two directories holds.
+TEST_F(RenameRaceTest, DirectoryThatMovesDuringALocalRenameGivesEstaleUntilItsEnd) {
+  const FileDescriptor directory = create_work_directory();
+  for (const char* name : {"done", "left", "right", "left/file"}) {
+    ASSERT_EQ(::mkdir(get_path(name).c_str(), 0777), 0);
+  }
+  auto result =
+      start_blocked_call("rename", [&] { return rename_file("left/file", "right/file"); });
+  call_on_loop([&] {
+    filesystem_.get_file("done").entries.insert(filesystem_.get_root().entries.extract("work"));
+  });
+  EXPECT_EQ(get_errno(::mkdir(get_path("done/work/new").c_str(), 0777)), ESTALE);
+  unblock_calls();
+  EXPECT_EQ(result.get(), 0);
+  EXPECT_EQ(get_errno(::mkdir(get_path("done/work/new").c_str(), 0777)), 0);
 }
 
 TEST_F(RenameRaceTest, RmdirLeavesTheDirectoryUsableThatHasLostTheName) {

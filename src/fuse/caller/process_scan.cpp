@@ -81,6 +81,12 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
   return uses;
 }
 
+bool contains_text(const Path& path, const std::string& text) {
+  std::string content;
+  std::getline(std::ifstream(path), content, '\0');
+  return content.find(text) != std::string::npos;
+}
+
 }  // namespace
 
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
@@ -138,6 +144,25 @@ bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number) {
            return std::ranges::count(list_file_mappings(directory, device), inode_number,
                                      &FileMapping::inode_number) > 0;
          });
+}
+
+bool may_be_mountpoint(const std::string& name) {
+  std::string suffix = "/";
+  for (const char character : name) {
+    const bool is_escaped = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
+    suffix += is_escaped ? fmt::format("\\{:03o}", int{character}) : std::string(1, character);
+  }
+  suffix += ' ';
+  std::set<std::pair<Path, Path>> visited_roots;  // The table omits the mounts outside the root.
+  return std::ranges::any_of(list_processes(), [&](pid_t process_id) {
+    const Path directory = Path("/proc") / std::to_string(process_id);
+    std::error_code error;
+    return visited_roots
+               .emplace(std::filesystem::read_symlink(directory / "ns/mnt", error),
+                        std::filesystem::read_symlink(directory / "root", error))
+               .second &&
+           contains_text(directory / "mounts", suffix);
+  });
 }
 
 }  // namespace rollfs

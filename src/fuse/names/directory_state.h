@@ -18,6 +18,7 @@ struct DirectoryState {
   DirectoryUsage usage;
   // The names of files and the absent names with a timeout, in the order of their processing.
   std::list<CachedLookup> cached_lookups;
+  TimePoint last_lookup_expiry = TimePoint::min();
   size_t revocation_count = 0;  // The running ones.
   bool is_blocked = false;      // Path walks wait until no revocation is running.
   WaitQueue revocations_finished;

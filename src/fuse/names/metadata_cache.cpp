@@ -343,6 +343,7 @@ Task<> KernelMetadataCache::revoke_entries(InodeId directory) {
   const KernelInodeId inode = table_.find_inode(directory);
   if (table_.get_inode(inode).is_directory) {
     EntryCachePolicy::record_remote_change(get_usage(inode), loop_.get_time());
+    names_.record_remote_change(inode);
   }
   if (names_.has_cached_names(inode, NameBacking::kParent)) {
     count_probe("fuse.lookups_revoked");

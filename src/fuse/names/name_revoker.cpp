@@ -50,7 +50,16 @@ void NameRevoker::record_cached_name(TrackedReply reply) {
     DirectoryState& directory = get_directory_state(table_.get_inode(reply.name.parent));
     erase_expired_lookups(directory, now);
     directory.cached_lookups.push_back({std::move(reply.name.text), expiry});
+    directory.last_lookup_expiry = expiry;
   }
+}
+
+void NameRevoker::record_remote_change(KernelInodeId directory) {
+  const TimePoint expiry =
+      has_cached_names(directory, NameBacking::kParent)
+          ? get_kernel_expiry(loop_.get_time(), kMaxCacheTimeout)
+          : get_directory_state(table_.get_inode(directory)).last_lookup_expiry;
+  outdated_lookup_expiry_ = std::max(outdated_lookup_expiry_, expiry);
 }
 
 void NameRevoker::record_rename(uint32_t thread_id, KernelInodeId inode,

@@ -31,6 +31,10 @@ class NameRevoker {
   // `inode`, which is 0 if the table lacks that name.
   void record_rename(uint32_t thread_id, KernelInodeId inode, KernelInodeId source_parent,
                      NameView target);
+  // Call before another node may change the entries of `directory`.
+  void record_remote_change(KernelInodeId directory);
+  // A call that started by this time can hold a cached file name that another node has removed.
+  [[nodiscard]] TimePoint get_outdated_lookup_expiry() const { return outdated_lookup_expiry_; }
 
   // True if the kernel may use a name that `backing` ties to `inode`.
   [[nodiscard]] bool has_cached_names(KernelInodeId inode, NameBacking backing);
@@ -72,6 +76,7 @@ class NameRevoker {
   AttributeInvalidator invalidate_attributes_;
   bool can_expire_;
   TimePoint latest_expiry_;
+  TimePoint outdated_lookup_expiry_ = TimePoint::min();
   TaskScope revocations_;
 };
 

@@ -17,7 +17,7 @@ bool KernelRetries::is_retrying(uint32_t thread_id, NameView name) const {
 }
 
 bool KernelRetries::is_retried_target(uint32_t thread_id, NameView name) const {
-  if (!is_retrying(thread_id, name)) {
+  if (!expects_lookups(thread_id)) {
     return false;
   }
   const std::optional<Name>& source = retries_.at(thread_id).found_name;
@@ -77,7 +77,7 @@ std::optional<InodeId> KernelRetries::record_lookup(uint32_t thread_id, NameView
   if (exists) {
     if (is_retried_name && !retry.found_name) {
       retry.found_name = {name.parent, std::string(name.text)};
-    } else if (is_retried_target(thread_id, name) && !is_revalidation) {
+    } else if (is_retried_name && is_retried_target(thread_id, name) && !is_revalidation) {
       retry.names.clear();  // The kernel may end the call without a further request.
     }
     return std::nullopt;

@@ -81,7 +81,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   if (id && (id != checked_inode || is_check_overtaken(request, full_name, *id))) {
     std::vector<Name> other_names = list_other_names(request, full_name, *id);
     if (const std::optional<Name> source =
-            resolved_names_.find_possible_source(request.header.pid, full_name, has_waited);
+            find_possible_source(request, full_name, *id, has_waited);
         source && other_names.empty()) {
       if (!co_await has_lost_source(request, *source)) {
         Result<Reply> reply = co_await lookup_name(request, name, ignores_pin, *id);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
+#include "fuse/caller/process_scan.h"
 #include "fuse/operations/operations.h"
 #include "runtime/worker_call.h"
 
@@ -107,19 +108,18 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     if (is_directory && (caller.is_revalidating || has_same_inode)) {
       co_return std::nullopt;  // A directory has one dentry, and a revalidation does not move it.
     }
-    // A rename can also hold a name that had a timeout when this request arrived.
-    const TimePoint share_expiry = get_pending_request(request).arrival_time +
-                                   ResolvedNames::kRetentionDuration - (2 * kMaxCacheTimeout);
-    const bool may_hold_file =
-        caller.is_renaming &&
-        !resolved_names_.list_other_names(thread_id, name, file.id, share_expiry).empty();
     // A substitute would detach the mounts on a dentry that has probably been valid throughout.
-    if (has_same_inode && !resolved_names_.is_outdated(name) && !may_hold_file &&
-        (!keeps_names || file.link_count > 1)) {
-      if (keeps_names) {
-        co_return make_error(EINTR);  // Unlike ESTALE, this keeps the dentry.
+    if (has_same_inode && !resolved_names_.is_outdated(name) &&
+        (!keeps_names || file.link_count > 1) &&
+        (!caller.is_renaming ||
+         co_await call_on_worker(workers_,
+                                 std::bind_front(may_be_mountpoint, std::string(name.text))))) {
+      if (caller.is_renaming) {
+        resolved_names_.exclude_names(thread_id, file.id, other_names);
+      } else if (!keeps_names) {
+        co_return std::nullopt;
       }
-      co_return std::nullopt;
+      co_return make_error(EINTR);  // Unlike ESTALE, this keeps the dentry.
     }
     resolved_names_.displace_name(name);
     co_return CO_TRY(add_substitute(request, file));
@@ -176,15 +176,36 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   co_return make_error(ESTALE);
 }
 
+std::optional<Name> Operations::find_possible_source(const Request& request, NameView name,
+                                                     InodeId id, bool has_waited) {
+  const uint32_t thread_id = request.header.pid;
+  const bool is_new = table_.get_inode(table_.find_name(name)).id != id;
+  TimePoint change_time = has_waited ? TimePoint::max() : TimePoint();
+  if (is_new && !has_waited) {  // Another call can have fetched the lock.
+    change_time = filesystem_.get_entries_stable_time(table_.get_inode(name.parent).id)
+                      .value_or(TimePoint::max());
+  }
+  // A retry uses no cached name.
+  if (is_new && thread_id != 0 && !request.worker_job && !retries_.is_retrying(thread_id) &&
+      get_pending_request(request).arrival_time - ResolvedNames::kRetentionDuration <
+          metadata_cache_.get_name_revoker().get_outdated_lookup_expiry()) {
+    return Name{};
+  }
+  return resolved_names_.find_possible_source(thread_id, name, change_time);
+}
+
 Task<bool> Operations::has_lost_source(const Request& request, Name source) {
   const LookupCaller caller = co_await inspect_caller(request);
-  const Result<InodeId> parent = resolve_inode(source.parent);
   if (caller.is_renaming == false) {
     resolved_names_.forget_lookups(request.header.pid);
     co_return false;
   }
-  if (!caller.refuses_existing_target || caller.is_revalidating != false || !parent) {
+  if (!caller.refuses_existing_target || caller.is_revalidating != false) {
     co_return false;
+  }
+  const Result<InodeId> parent = resolve_inode(source.parent);
+  if (!parent) {
+    co_return source.parent == 0;
   }
   const Result<Entry> entry = co_await filesystem_.lookup(*parent, source.text);
   if (entry) {

@@ -102,8 +102,12 @@ class Operations {
   Task<Result<std::optional<Reply>>> check_moved_inode(Request& request, NameView name,
                                                        Attributes file,
                                                        std::vector<Name> other_names);
-  // True if `request` is the last LOOKUP of a RENAME_NOREPLACE whose `source` is gone. The kernel
-  // would return EEXIST, although the target may have appeared only later.
+  // Returns a name that the caller may have found before `name` referred to `id`. Its parent is 0
+  // if it can be any cached name.
+  std::optional<Name> find_possible_source(const Request& request, NameView name, InodeId id,
+                                           bool has_waited);
+  // True if `request` can be the last LOOKUP of a RENAME_NOREPLACE whose `source` is gone. The
+  // kernel would return EEXIST, although the target may have appeared only later.
   Task<bool> has_lost_source(const Request& request, Name source);
   // True if `name` and `names` have referred to `file` at the same time.
   Task<bool> has_all_links(Attributes file, NameView name, std::vector<Name> names);

@@ -61,6 +61,7 @@ void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInode
     lookups.previous = std::exchange(lookups.last, {copy_name(name)});
   }
   lookups.last.id = state.id;
+  lookups.last.time = loop_.get_time();
   if (inode == 0) {
     return;
   }
@@ -173,7 +174,7 @@ void ResolvedNames::exclude_names(uint32_t thread_id, InodeId id, const std::vec
 }
 
 std::optional<Name> ResolvedNames::find_possible_source(uint32_t thread_id, NameView name,
-                                                        bool has_waited) const {
+                                                        TimePoint change_time) const {
   const auto found = last_lookups_.find(thread_id);
   if (found == last_lookups_.end() || thread_id == 0) {
     return std::nullopt;
@@ -181,7 +182,7 @@ std::optional<Name> ResolvedNames::find_possible_source(uint32_t thread_id, Name
   const auto& [last, previous, is_last_repeated] = found->second;
   const bool is_repeated = name == last.name;
   const Lookup& lookup = is_repeated ? previous : last;
-  if ((!has_waited && (!is_repeated || is_last_repeated)) || lookup.id == InodeId{} ||
+  if ((change_time < lookup.time && (!is_repeated || is_last_repeated)) || lookup.id == InodeId{} ||
       lookup.id == table_.get_inode(name.parent).id) {
     return std::nullopt;
   }

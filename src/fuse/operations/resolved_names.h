@@ -21,7 +21,8 @@ class ResolvedNames {
 
   struct Lookup {
     Name name;
-    InodeId id;  // InodeId{} for an absent name.
+    InodeId id;      // InodeId{} for an absent name.
+    TimePoint time;  // Not part of the handover state.
 
     static constexpr auto get_snapshot_fields() { return std::tuple(&Lookup::name, &Lookup::id); }
   };
@@ -94,9 +95,10 @@ class ResolvedNames {
   // Returns the directory of that LOOKUP, or 0.
   [[nodiscard]] KernelInodeId find_previous_parent(uint32_t thread_id, NameView name) const;
   // Returns the existing name that `thread_id` has looked up before `name`, unless it is that of
-  // the parent. Without `has_waited`, only if it is looking `name` up a second time.
+  // the parent. `name` may have been added as late as `change_time`. If that precedes the other
+  // lookup, returns it only if the thread is looking `name` up a second time.
   [[nodiscard]] std::optional<Name> find_possible_source(uint32_t thread_id, NameView name,
-                                                         bool has_waited) const;
+                                                         TimePoint change_time) const;
   // Returns the names except `name` under which `thread_id` may have held `id` at `time`.
   [[nodiscard]] std::vector<Name> list_other_names(uint32_t thread_id, NameView name, InodeId id,
                                                    TimePoint time) const;
