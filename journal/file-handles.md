@@ -31,6 +31,9 @@ has acknowledged, and FUSE has no `commit_metadata`. Such replies are not cached
 - The kernel connects a directory by reading its parent, and gives `ESTALE` if another node renames it meanwhile: 58 of 46,000
   opens in a stress test. The daemon now looks its path up first, under the name lock: 0 of 57,000. The race remains if that
   lookup gives way to a local directory rename, or takes over 1 s.
+- That missed two cases, which failed the test once. An inode can outlive its dentry, as with an `inotify` watch or a concurrent notification, and its handle
+  then sends only a LOOKUP of `..`: 13 of 379 opens failed with a watch. By the source, the daemon also skipped its lookup while the FORGET of the last
+  dentry was queued. Both `.` and `..` now count as proof that the dentry has no name: 0 of about 12,000.
 - `fuse_setlk` refuses the asynchronous locks of NFS 3.
 
 ## Results

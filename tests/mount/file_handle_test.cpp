@@ -1,4 +1,5 @@
 // name_to_handle_at() and open_by_handle_at() on mounts with `-o export`.
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 
@@ -60,6 +61,23 @@ class FileHandleTest : public ClusterFixture {
 
   [[nodiscard]] CommandResult upgrade_node(const std::string& binary) const {
     return run_rollfs(fmt::format("upgrade node '{}' --binary '{}'", get_path(1).string(), binary));
+  }
+
+  // Node 1 keeps opening the handle of "a/directory" while node 0 moves that.
+  void expect_valid_handle_during_moves() const {
+    std::filesystem::create_directory(get_path(0, "b"));
+    const Handle directory = get_handle(get_path(0, "a/directory"));
+    std::atomic<size_t> move_count = 0;
+    const std::jthread mover([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); move_count += 2) {
+        std::filesystem::rename(get_path(0, "a/directory"), get_path(0, "b/directory"));
+        std::filesystem::rename(get_path(0, "b/directory"), get_path(0, "a/directory"));
+      }
+    });
+    while (move_count < 100) {
+      evict_inodes();
+      ASSERT_EQ(get_handle_error(directory), 0);
+    }
   }
 
   // Requires that handles of node 1 from before `disrupt_node` work after it.
@@ -124,19 +142,16 @@ TEST_F(FileHandleTest, HandlesOfAnotherNodeFollowRenames) {
 
 TEST_F(FileHandleTest, DirectoryIsFoundWhileAnotherNodeMovesIt) {
   std::filesystem::create_directories(get_path(0, "a/directory"));
-  std::filesystem::create_directory(get_path(0, "b"));
-  const Handle directory = get_handle(get_path(0, "a/directory"));
-  std::atomic<size_t> move_count = 0;
-  const std::jthread mover([&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); move_count += 2) {
-      std::filesystem::rename(get_path(0, "a/directory"), get_path(0, "b/directory"));
-      std::filesystem::rename(get_path(0, "b/directory"), get_path(0, "a/directory"));
-    }
-  });
-  while (move_count < 100) {
-    evict_inodes();
-    ASSERT_EQ(get_handle_error(directory), 0);
-  }
+  expect_valid_handle_during_moves();
+}
+
+// The watch keeps the inode without a dentry, so the kernel does not look the handle up.
+TEST_F(FileHandleTest, CachedDirectoryIsFoundWhileAnotherNodeMovesIt) {
+  std::filesystem::create_directories(get_path(0, "a/directory"));
+  const FileDescriptor watcher(::inotify_init1(IN_CLOEXEC));
+  ASSERT_SYSCALL(
+      ::inotify_add_watch(watcher.get(), get_path(1, "a/directory").c_str(), IN_DELETE_SELF));
+  expect_valid_handle_during_moves();
 }
 
 TEST_F(FileHandleTest, HandlesOfRemovedFilesAreStale) {

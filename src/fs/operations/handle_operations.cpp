@@ -2,7 +2,12 @@
 
 namespace rollfs {
 
+// Both operations first give a directory its path in the kernel. That would search the parent
+// itself, and give ESTALE if a rename came in between (reconnect_one() in fs/exportfs/expfs.c).
 Task<Result<InodeId>> HandleOperations::get_parent(InodeId directory) {
+  if (directory != kRootInode) {
+    co_await watcher_.follow_directory(directory, /*pin=*/nullptr);
+  }
   const InodeFields fields = CO_TRY(co_await inodes_.read_fields(directory));
   if (fields.link_count == 0) {
     co_return make_error(ESTALE);
@@ -14,8 +19,6 @@ Task<Result<Entry>> HandleOperations::lookup_inode(InodeId id) {
   InodeReference reference;
   if (id != kRootInode) {
     reference = CO_TRY(co_await references_.acquire(id));
-    // The kernel would search the parent itself, and give ESTALE if a rename came in between
-    // (reconnect_one() in fs/exportfs/expfs.c).
     const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id));
     if (S_ISDIR(fields.mode)) {
       co_await watcher_.follow_directory(id, /*pin=*/nullptr);

@@ -12,12 +12,19 @@ Task<Result<Reply>> Operations::lookup_handle(Request& request) {
   if (make_persistent_node_id(id) != node_id) {
     co_return make_error(ESTALE);
   }
+  // The FORGET of the previous dentry can still be queued.
+  if (const KernelInodeId inode = table_.find_inode(id)) {
+    table_.get_inode(inode).metadata.has_outdated_name = true;
+  }
   co_return co_await lookup_inode(request, id);
 }
 
 // Another node can move the directory and remove its old parent between the two steps.
 Task<Result<Reply>> Operations::lookup_parent(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  // Only a disconnected dentry causes this request. Its inode has outlived the dentry with the
+  // name.
+  table_.get_inode(request.header.nodeid).metadata.has_outdated_name = true;
   for (InodeId removed_parent;;) {
     const InodeId parent = CO_TRY(co_await filesystem_.get_parent(id));
     Result<Reply> reply = co_await lookup_inode(request, parent);
