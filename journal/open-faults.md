@@ -102,18 +102,18 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Names and permissions
 
-- A live upgrade ends the refresh of owners that follows a rejoin. Protocol 1.3 does not yet require authenticated frames.
+- Protocol 1.3 does not yet require authenticated frames.
 - Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins, and a leaked secret cannot be
   replaced ([security](../docs/security.md#trust-model)).
 - Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
 - An untraced caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
   Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
 - An untraced change of a name that depends on supplementary groups [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
-- After a killed `enable-acls`, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
+- After a killed `enable-acls` beside a member of 1.2.1, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
-- After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file, and if that node failed before its call returned.
-  It also does until the refresh after a rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit a write has cleared.
+- After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file.
+  If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an untraced `fallocate` or copy has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
 - In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md) if its caller does not run for 1 s between its lookups, `RENAME_NOREPLACE` can give a
@@ -163,7 +163,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow untraced read into one, is lost.
-- Permissions: the removal of an ACL keeps the set-group-ID bit.
 - Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
 - Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
 

@@ -36,6 +36,16 @@ was checked against the new owner and ACL, so the kernel's decision counts. Only
 
 Both waits need the thread in `/proc`.
 
+## Changes that were not sent
+
+| Case | Fix | Rejected |
+|---|---|---|
+| The sender fails after its commit | Each node compares its inodes after every recovery. Those with a cached lock cost no message | A notice before the commit names the inodes, but costs each `chown` a round trip, and leaves the same window after the replay |
+| A live upgrade interrupts that comparison | One flag in the handover restarts it | A comparison after every upgrade takes a worker job per inode |
+| A write clears a set-ID bit | A change of the attributes precedes it. For `fallocate` and copies, the kernel's empty SETATTR makes it | A publication in each of the three write paths, which release the lock before their commit |
+
+The removal of an ACL was reported to keep the set-group-ID bit of an owner outside the group. It does on ext4 too, although tmpfs clears it.
+
 ## Cost and mistakes
 
 `chown -R` of 1,000 files that two other nodes had listed took 3.1 to 3.3 s, against 2.0 s on 1.2.1. Files that no other node had seen took 1.0 s on both.

@@ -6,8 +6,8 @@
 
 **Cause:** With `fs.protected_hardlinks`, the kernel refuses another user's set-ID file by its stored mode, without a request.
 
-**Fix:** The `chmod` of a set-ID file refreshes its watchers, as a [`chown`](new_owner_gets_eperm.md) does. The refusal remains, until a `stat`,
-for an `O_PATH` descriptor, under protocol 1.1, and if a write or a truncation has cleared the bit.
+**Fix:** The `chmod` of a set-ID file refreshes its watchers, as a [`chown`](new_owner_gets_eperm.md) does.
+[Protocol 1.3](../pushed-permissions.md) also covers `O_PATH` descriptors, writes and truncations.
 
 **Cost:** By count: one round trip for such a `chmod` while another node has the file open.
 

@@ -9,9 +9,10 @@ join.
 
 **Fix:** A mount without ACLs ends its incarnation when a refresh shows that they are enabled. While they are
 being enabled, it refreshes every 250 ms, and the daemon checks each `open`. With the poll alone, the node
-still served after the command had returned. If the command is killed after its write, other checks of
-directories can ignore an ACL until that refresh.
+still served after the command had returned. If the command was killed after its write, other checks of
+directories could ignore an ACL until that refresh. So such a mount now holds a lock in PR from its join on, which the last stage must get in EX.
+The poll remains for members of 1.2.1, which take no such lock.
 
 **Cost:** By count: four reads per second on such a node, until it is remounted.
 
-**Test:** `tests/scenarios/regressions/permissions/rejoin_during_enable_acls.py`.
+**Test:** `tests/scenarios/regressions/permissions/rejoin_during_enable_acls.py` and `AclStageTest`.

@@ -275,6 +275,8 @@ class KernelCache {
   virtual Task<> update_permissions(Attributes attributes, uint64_t /*version*/) {
     return update_ownership(attributes.id);
   }
+  // Starts to store the permissions that a failed node may have changed without sending them.
+  virtual void refresh_permissions() {}
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
@@ -335,6 +337,8 @@ class Filesystem {
   [[nodiscard]] virtual std::optional<uint64_t> find_latest_size(InodeId /*id*/) const {
     return std::nullopt;
   }
+  // True if the file has no link and no reference on another node. Needs no lease.
+  [[nodiscard]] virtual bool is_private_file(InodeId /*id*/) const { return false; }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
   // True if the new file was taken for a scratch file, so that other nodes may not see its creation

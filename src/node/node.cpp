@@ -331,6 +331,19 @@ class RejoiningNode final : public Node {
   }
 
   // `rollfs enable-acls` misses a node that joins between its check of the members and its write.
+  // The guard is empty if the kernel enforces ACLs, or will from the INIT of a new mount.
+  Task<Result<LockGuard>> block_unsupported_acls() {
+    if (frontend_.can_enforce_acls() && incarnation_->get_superblock().may_have_acls()) {
+      co_return LockGuard();
+    }
+    LockGuard guard = CO_TRY(co_await incarnation_->get_disk_features().block_acls());
+    const Superblock& superblock = incarnation_->get_superblock();
+    CO_TRY(check_acl_support(superblock));
+    co_return frontend_.can_enforce_acls() && superblock.may_have_acls() ? LockGuard()
+                                                                         : std::move(guard);
+  }
+
+  // Release 1.2.1 enables ACLs despite that guard.
   Task<> monitor_acl_support() {
     while (!frontend_.can_enforce_acls()) {
       co_await sleep_for(environment_.loop, kAclPollInterval);
@@ -427,11 +440,13 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> serve_frontend() {
+    LockGuard acl_guard;
     TaskScope scope(environment_.loop);
     if (is_restored_) {
       // A suspended frontend times no request out, but a detached one does.
       scope.spawn(fail_when_isolated(environment_.loop, *incarnation_));
       CO_TRY(co_await incarnation_->continue_restored());
+      acl_guard = CO_TRY(co_await block_unsupported_acls());
       scope.cancel_all();
       count_probe("node.handover_completed");
       frontend_.resume_filesystem(incarnation_->get_filesystem());
@@ -439,7 +454,7 @@ class RejoiningNode final : public Node {
       scope.spawn_inline(monitor_acl_support());
     } else {
       CO_TRY(co_await incarnation_->join());
-      CO_TRY(check_acl_support(incarnation_->get_superblock()));
+      acl_guard = CO_TRY(co_await block_unsupported_acls());
       scope.spawn(attach_frontend());
     }
     scope.spawn_inline(record_device_identity());

@@ -68,6 +68,7 @@ void OpenFiles::handle_view_change() {
                                              LockMode::kProtectedRead);
     });
     start_restoring(files);
+    volume_.kernel_cache.refresh_permissions();
   }
 }
 

@@ -1,6 +1,8 @@
 // What the kernel has stored of the attributes of one inode.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <optional>
 
 #include "base/units.h"
@@ -42,7 +44,13 @@ class AttributeTracker {
   void record_locked_ownership(const Permissions& stored);
   // Call if the kernel may discard the next reply.
   void record_discarded_reply() { attribute_hash_ = 0; }
+  // Call when the file is seen to have neither set-ID bit.
+  void record_no_set_id_bits() { may_inherit_set_id_bits_ = false; }
 
+  [[nodiscard]] bool may_have_set_id_bits() const {
+    return permissions_.mode == 0 ? may_inherit_set_id_bits_
+                                  : (permissions_.mode & (S_ISUID | S_ISGID)) != 0;
+  }
   DirectoryRuleTracker& get_directory_rules() { return directory_rules_; }
   // Returns those of the last recorded reply.
   [[nodiscard]] const Permissions& get_permissions() const { return permissions_; }
@@ -84,6 +92,7 @@ class AttributeTracker {
   bool has_known_ownership_ = false;
   bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.
   bool has_locked_ownership_ = false;
+  bool may_inherit_set_id_bits_ = true;
   uint16_t changed_mode_bits_ = 0;
   uint32_t permission_change_count_ = 0;
   // The first replies with the current values, until the kernel has stored them.

@@ -1,9 +1,8 @@
 #include "fuse/attributes/permission_synchronizer.h"
 
-#include <sys/stat.h>
-
 #include "base/probe.h"
 #include "fs/open_files/permission_exchange.h"
+#include "fuse/caller/process_status.h"
 #include "fuse/mapping/write_back_barrier.h"
 
 namespace rollfs {
@@ -11,6 +10,7 @@ namespace {
 
 using enum WorkerJobKind;
 
+constexpr SnapshotSection kRefreshSection{"fuse.permission_refresh"};
 constexpr int kDiscardCountBeforeForcing = 2;
 // Not counting those during a request that holds the kernel's lock on the inode.
 constexpr int kMaxDiscardCount = 5000;
@@ -37,12 +37,6 @@ KernelInodeId find_owned_inode(const Request& request) {
   }
 }
 
-bool is_in_initial_pid_namespace() {
-  constexpr ino_t kInitialNamespace = 0xEFFFFFFC;  // PROC_PID_INIT_INO
-  struct stat status{};
-  return ::stat("/proc/self/ns/pid", &status) == 0 && status.st_ino == kInitialNamespace;
-}
-
 // The attributes of a directory need more locks, and the access rules of a file its whole record.
 Task<Result<Permissions>> read_permissions(Filesystem& filesystem, InodeId id, bool is_directory) {
   if (is_directory) {
@@ -67,7 +61,7 @@ Task<Result<Permissions>> read_with_reference(Filesystem& filesystem, InodeId id
 }  // namespace
 
 PermissionSynchronizer::PermissionSynchronizer(const Dependencies& dependencies)
-    : dependencies_(dependencies), can_inspect_all_callers_(is_in_initial_pid_namespace()) {}
+    : dependencies_(dependencies), can_inspect_all_callers_(sees_all_processes()) {}
 
 bool PermissionSynchronizer::needs_preparation(const PendingRequest& request,
                                                const Result<Reply>& reply) const {
@@ -232,6 +226,27 @@ const Attributes* PermissionSynchronizer::find_pushed_attributes(const Request& 
              : found->second;
 }
 
+void PermissionSynchronizer::refresh_all_inodes(Filesystem& filesystem) {
+  needs_sweep_ = true;
+  resume_refresh(filesystem);
+}
+
+void PermissionSynchronizer::resume_refresh(Filesystem& filesystem) {
+  if (needs_sweep_ && sweep_.get_task_count() == 0) {
+    sweep_.spawn(run_sweeps(filesystem));
+  }
+}
+
+void PermissionSynchronizer::save_state(SnapshotWriter& writer) const {
+  if (sweep_.get_task_count() + refreshes_.get_task_count() > 0) {
+    writer.write_section(kRefreshSection, [&] { writer.write(true); });
+  }
+}
+
+void PermissionSynchronizer::restore_state(SnapshotReader& reader) {
+  reader.read_section(kRefreshSection, [&] { reader.read_into(needs_sweep_); });
+}
+
 Task<> PermissionSynchronizer::wait_for_read() {
   while (is_reading_) {
     co_await sleep_for(dependencies_.loop, kPollInterval);
@@ -297,6 +312,12 @@ Task<> PermissionSynchronizer::run_refresh(KernelInodeId inode,
   co_await try_pass_lock(inode);
   if (finished) {
     finished->notify_all();
+  }
+}
+
+Task<> PermissionSynchronizer::run_sweeps(Filesystem& filesystem) {
+  while (std::exchange(needs_sweep_, false)) {
+    co_await run_sweep(filesystem);
   }
 }
 

@@ -55,10 +55,15 @@ class PermissionSynchronizer {
   [[nodiscard]] const Attributes* find_pushed_attributes(const Request& request) const;
 
   // Starts to store the changes that this node has missed. `filesystem` must outlive that.
-  void refresh_all_inodes(Filesystem& filesystem) { sweep_.spawn(run_sweep(filesystem)); }
+  void refresh_all_inodes(Filesystem& filesystem);
+  // Does that if the predecessor in a handover had not stored all changes.
+  void resume_refresh(Filesystem& filesystem);
   // Returns when that has no call of the filesystem running. None starts while `is_paused`.
   Task<> wait_for_read();
   void detach_filesystem();
+
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
 
  private:
   [[nodiscard]] AttributeTracker& get_tracker(KernelInodeId inode) const {
@@ -71,11 +76,13 @@ class PermissionSynchronizer {
   // Gives up when the job has been blocked for `max_blocked_duration`.
   Task<StoreOutcome> run_job(WorkerJobKey key, bool may_walk_path, Duration max_blocked_duration);
   Task<> run_refresh(KernelInodeId inode, std::shared_ptr<WaitQueue> finished = nullptr);
+  Task<> run_sweeps(Filesystem& filesystem);
   Task<> run_sweep(Filesystem& filesystem);
 
   Dependencies dependencies_;
   bool can_inspect_all_callers_;
   bool is_reading_ = false;
+  bool needs_sweep_ = false;  // In addition to a running one.
   // Of the running calls of accept_update().
   std::map<KernelInodeId, const Attributes*> pushed_attributes_;
   TaskScope refreshes_{dependencies_.loop};

@@ -1,5 +1,6 @@
 #include "fuse/caller/i386_calls.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 
 #include <map>
@@ -15,6 +16,7 @@ bool has_32_bit_words(uint32_t thread_id) {
 namespace {
 
 constexpr int64_t kFirstCommonNumber = 424;  // From here on, all architectures agree.
+constexpr uint64_t kSetLock64 = 13;          // F_SETLK64, which F_SETLKW64 follows.
 
 int64_t translate_number(int64_t number) {
   // From <asm/unistd_32.h>, whose macros conflict with the native ones.
@@ -35,7 +37,9 @@ int64_t translate_number(int64_t number) {
                                            {334, SYS_pwritev},       {353, SYS_renameat2},
                                            {358, SYS_execveat},      {377, SYS_copy_file_range},
                                            {378, SYS_preadv2},       {379, SYS_pwritev2},
-                                           {422, SYS_futex}};
+                                           {422, SYS_futex},         {6, SYS_close},
+                                           {55, SYS_fcntl},          {63, SYS_dup2},
+                                           {221, SYS_fcntl},         {330, SYS_dup3}};
   if (const auto found = numbers.find(number); found != numbers.end()) {
     return found->second;
   }
@@ -55,6 +59,10 @@ BlockedSystemCall translate_i386_call(uint32_t thread_id, BlockedSystemCall call
     if (call.number == number) {
       call.arguments[3] |= call.arguments[4] << 32U;  // The halves of the offset.
     }
+  }
+  if (uint64_t& command = call.arguments[1];
+      call.number == SYS_fcntl && (command == kSetLock64 || command == kSetLock64 + 1)) {
+    command = command == kSetLock64 ? F_SETLK : F_SETLKW;
   }
   return call;
 }

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
@@ -38,14 +39,10 @@ std::string describe_exit_status(int status) {
 
 Task<bool> is_setting_process_lock(EventLoop& loop, pid_t thread_id) {
   for (Duration delay = kMinSleepCheckDelay; delay <= kMaxSleepCheckDelay; delay *= 2) {
-    std::string call_number;
-    uint64_t descriptor = 0;
-    uint64_t command = 0;
-    std::istringstream(read_thread_file(thread_id, "syscall")) >> call_number >> std::hex >>
-        descriptor >> command;
-    if (call_number != "running") {
-      co_return call_number == std::to_string(SYS_fcntl) &&
-          (command == F_SETLK || command == F_SETLKW);
+    const bool is_running = read_thread_file(thread_id, "syscall").starts_with("running");
+    if (const bool is_in_call = read_lock_descriptor(thread_id).has_value();
+        is_in_call || !is_running) {
+      co_return is_in_call;
     }
     co_await sleep_for(loop, delay);
   }

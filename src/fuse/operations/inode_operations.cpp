@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "format/xattrs.h"
+#include "fs/inode/privileges.h"
 #include "fuse/caller/request_caller.h"
 #include "fuse/caller/system_call_matching.h"
 #include "fuse/operations/operations.h"
@@ -50,6 +51,21 @@ Task<std::optional<bool>> is_in_chown(WorkerThreads& workers, uint32_t thread_id
   numbers.insert(numbers.end(), {SYS_chown, SYS_lchown});
 #endif
   return is_in_system_call(workers, thread_id, std::move(numbers));
+}
+
+// Unlike a change of the data, one of the attributes reaches the other kernels, whose may_linkat()
+// uses the stored set-ID bits. Returns true if a bit was cleared.
+Task<Result<bool>> clear_privileges_before_write(Filesystem& filesystem, InodeId id, Caller& caller,
+                                                 AttributeTracker& tracker) {
+  const Attributes file = CO_TRY(co_await filesystem.get_attributes(id));
+  InodeFields fields{.mode = file.mode, .group_id = file.group_id};
+  clear_privileges_after_write(fields, &caller);
+  if (fields.mode != file.mode) {
+    CO_TRY(co_await filesystem.set_attributes(id, {.clears_privileges = true, .caller = &caller}));
+  } else if ((file.mode & (S_ISUID | S_ISGID)) == 0) {
+    tracker.record_no_set_id_bits();
+  }
+  co_return fields.mode != file.mode;
 }
 
 // Copies up to `size` bytes that follow the first `copied_size` ones. Returns their number, which
@@ -134,6 +150,10 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
 Task<Result<bool>> Operations::is_from_chown(const Request& request, InodeId id) {
   const fuse_in_header& header = request.header;
   if (const std::optional<bool> is_chown = co_await is_in_chown(workers_, header.pid)) {
+    if (RequestCaller caller(header); !*is_chown) {
+      CO_TRY(co_await clear_privileges_before_write(
+          filesystem_, id, caller, table_.get_inode(header.nodeid).metadata.attributes));
+    }
     co_return *is_chown;
   }
   const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
@@ -186,6 +206,12 @@ Task<Result<Reply>> Operations::write(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_open_file(inode, input.fh));
   RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
+  if (AttributeTracker& tracker = table_.get_inode(inode).metadata.attributes;
+      (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0 && tracker.may_have_set_id_bits() &&
+      !is_applied(get_receipt(request)) &&
+      CO_TRY(co_await clear_privileges_before_write(filesystem_, id, caller, tracker))) {
+    co_await permissions_.refresh_open_file(inode);
+  }
   const Name name = find_only_name(inode);
   // The kernel derives the offset of an append from its cached size, which may be stale.
   const WriteOptions options{

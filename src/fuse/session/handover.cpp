@@ -104,6 +104,7 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
     writer.save_component(kResolvedNameSection, operations_->get_resolved_names());
   }
   failed_appends_.save_state(writer);
+  permissions_.save_state(writer);
   mapped_reads_.save_state(writer);
   if (reconciler_.has_suspects()) {
     writer.save_component(kSuspectSection, reconciler_);
@@ -142,6 +143,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   TRY(reader.restore_component(kLostLockSection, lost_locks_));
   reader.restore_component(kResolvedNameSection, inherited_names_);
   failed_appends_.restore_state(reader);
+  permissions_.restore_state(reader);
   reader.restore_component(kSuspectSection, reconciler_);
   orphans_.add_nameless_inodes();
   return reader.get_status();

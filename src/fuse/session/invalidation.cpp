@@ -71,6 +71,12 @@ Task<> KernelSession::update_permissions(Attributes attributes, uint64_t version
   }
 }
 
+void KernelSession::refresh_permissions() {
+  if (operations_) {
+    permissions_.refresh_all_inodes(*filesystem_);
+  }
+}
+
 void KernelSession::erase_inode_state(KernelInodeId inode) {
   shared_state_.inodes_with_pages.erase(inode);
   store_errors_.erase_inode(inode);

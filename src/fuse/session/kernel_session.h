@@ -93,6 +93,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
   Task<> update_ownership(InodeId id) override;
   Task<> update_permissions(Attributes attributes, uint64_t version) override;
+  void refresh_permissions() override;
 
  private:
   using RequestIterator = RequestQueue::Iterator;

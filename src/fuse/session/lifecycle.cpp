@@ -28,6 +28,7 @@ void KernelSession::resume_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
   directory_mover_.watch_all_directories();
   create_operations();
+  permissions_.resume_refresh(filesystem);
   futexes_.check_all_files();
 }
 

@@ -7,6 +7,11 @@
 #include "node/superblock_refresh.h"
 
 namespace rollfs {
+namespace {
+
+LockName make_acl_lock_name() { return make_lock_name(LockType::kGrowth, 1); }
+
+}  // namespace
 
 Task<Result<>> DiskFeatures::refresh_flags() { return refresh_superblock(disk_, superblock_); }
 
@@ -45,12 +50,26 @@ Task<Result<>> DiskFeatures::enable_unwritten_extents() {
 
 Task<Result<>> DiskFeatures::advance_acls(AclStage stage) {
   if (superblock_.has_acls) {
-    return Result<>();
+    co_return {};
   }
-  return change_superblock([stage](Superblock& superblock) {
+  Result<LockGuard> guard;
+  if (stage == AclStage::kEnabled) {
+    guard = co_await locks_.acquire(make_acl_lock_name(), LockMode::kExclusive, LockQueueing::kTry);
+  }
+  if (!guard) {
+    co_return add_context(guard.error(), "a node has joined meanwhile; run this again");
+  }
+  co_return co_await change_superblock([stage](Superblock& superblock) {
     superblock.has_acls |= stage == AclStage::kEnabled;
     superblock.is_enabling_acls = !superblock.has_acls;
   });
+}
+
+Task<Result<LockGuard>> DiskFeatures::block_acls() {
+  LockGuard guard = CO_TRY(co_await locks_.acquire(make_acl_lock_name(), LockMode::kProtectedRead));
+  locks_.release_when_idle(make_acl_lock_name());  // A try-lock causes no callback.
+  CO_TRY(co_await refresh_flags());
+  co_return guard;
 }
 
 Task<Result<>> DiskFeatures::enable_format_2() {

@@ -19,8 +19,10 @@ class DiskFeatures {
 
   // Returns once the flag is durable.
   Task<Result<>> enable_unwritten_extents();
-  // Does nothing if the volume has reached `stage`.
+  // Does nothing if the volume has reached `stage`. Fails with EAGAIN while a node blocks it.
   Task<Result<>> advance_acls(AclStage stage);
+  // Keeps all nodes from reaching AclStage::kEnabled while the guard exists. Refreshes the flags.
+  Task<Result<LockGuard>> block_acls();
   // Returns once the flag is durable. Fails with EPERM while the protocol lacks the feature. A
   // rollback could overtake the write of a cancelled call.
   Task<Result<>> enable_format_2();
