@@ -116,8 +116,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an untraced `fallocate` or copy has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
-- In races, the `rename` of a file with several links can [succeed without an effect](bugs/untraced_stat_detaches_mount.md) if its caller does not run for 1 s between its lookups, `RENAME_NOREPLACE` can give a
-  [false `EEXIST`](bugs/rename_claims_twice.md) and `link` a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+- In races, `link` can give a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+- `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its cached source is a directory, or a scratch file that has just been created, and another node
+  removes that and adds the target between its lookups. So can any cached source across a rejoin or a live upgrade.
 - The `link` of a name that keeps being replaced fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
   ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
@@ -131,7 +132,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
 - If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
-- `mkdir` and `symlink` rarely give `ESTALE` beside moves of directories, and one `rename` did [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
+- Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
+- One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
 
