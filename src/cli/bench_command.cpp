@@ -6,7 +6,7 @@
 #include "cli/bench_support.h"
 #include "cli/parsed_option.h"
 #include "tools/bench/farm_report.h"
-#include "tools/bench/floor/floor_server.h"
+#include "tools/bench/floor/floor_report.h"
 #include "tools/bench/node_loss_report.h"
 #include "tools/bench/workload_report.h"
 #include "tools/bench/workloads.h"
@@ -171,27 +171,47 @@ void add_workload_command(CLI::App& bench, const Workload& workload, CommandActi
   bind_action(command, action, run_workload_command, arguments);
 }
 
-Result<> run_floor_command(const std::vector<std::string>& mountpoints) {
+struct FloorArguments {
+  std::vector<std::string> mountpoints;
+  std::string protocol_name{get_floor_protocols().front().name};
+};
+
+Result<> run_floor_command(const FloorArguments& arguments) {
+  constexpr Duration kReportInterval = 5s;
   retain_freed_memory();
   const BenchRun run(/*tolerates_failed_calls=*/false, install_interrupt_handler());
-  FloorServer server;
-  for (const std::string& mountpoint : mountpoints) {
-    TRY(server.add_mount(mountpoint));
-  }
+  FloorServer server(
+      *std::ranges::find(get_floor_protocols(), arguments.protocol_name, &FloorProtocol::name));
+  TRY(server.mount_all(arguments.mountpoints));
   print_bench_progress("mounted");
-  run.sleep_until(TimePoint::max());
+  for (CpuTimes times = read_cpu_times(); run.sleep_until(read_bench_clock() + kReportInterval);) {
+    const CpuTimes start = std::exchange(times, read_cpu_times());
+    if (const FloorStatistics statistics = server.take_statistics();
+        statistics.scratch_file_count > 0) {
+      print_bench_progress(format_floor_report(statistics, kReportInterval, start, times));
+    }
+  }
   return {};
 }
 
 void add_floor_command(CLI::App& bench, CommandAction& action) {
-  const auto mountpoints = std::make_shared<std::vector<std::string>>();
+  const auto arguments = std::make_shared<FloorArguments>();
   CLI::App& command = *bench.add_subcommand(
       "floor", "Mount one in-memory FUSE filesystem, for comparison, until SIGINT or SIGTERM");
-  add_mounts_option(command, *mountpoints)->required();
+  add_mounts_option(command, arguments->mountpoints)->required();
+  std::vector<std::string> protocol_names;
+  for (const FloorProtocol& protocol : get_floor_protocols()) {
+    protocol_names.emplace_back(protocol.name);
+  }
+  command
+      .add_option("--protocol", arguments->protocol_name,
+                  "Add the messages and waits of a protocol for the names of scratch files")
+      ->check(CLI::IsMember(protocol_names))
+      ->capture_default_str();
   command.footer(R"(Example:
   rollfs bench floor --mounts /mnt/0,/mnt/1 &
   rollfs bench farm --mounts /mnt/0,/mnt/1 --scale 0.02 --find-capacity)");
-  bind_action(command, action, run_floor_command, mountpoints);
+  bind_action(command, action, run_floor_command, arguments);
 }
 
 }  // namespace

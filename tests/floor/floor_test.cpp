@@ -14,12 +14,14 @@ namespace {
 
 class FloorTest : public testing::Test {
  protected:
+  explicit FloorTest(size_t protocol_index = 0) : server_(get_floor_protocols()[protocol_index]) {}
+
   void SetUp() override {
     for (const char* name : {"0", "1", "2"}) {
       mountpoints_.push_back(directory_.get_path() / name);
       std::filesystem::create_directory(mountpoints_.back());
-      ASSERT_OK(server_.add_mount(mountpoints_.back()));
     }
+    ASSERT_OK(server_.mount_all(mountpoints_));
   }
 
   TemporaryDirectory directory_;
@@ -48,7 +50,12 @@ TEST_F(FloorTest, ShowsTheSizeAfterAnAppendThroughAnotherMount) {
   EXPECT_EQ(std::filesystem::file_size(path), 6);
 }
 
-TEST_F(FloorTest, RunsTheFarm) {
+class FloorProtocolTest : public testing::WithParamInterface<size_t>, public FloorTest {
+ protected:
+  FloorProtocolTest() : FloorTest(GetParam()) {}
+};
+
+TEST_P(FloorProtocolTest, RunsTheFarm) {
   FarmOptions options;
   options.mountpoints = mountpoints_;
   options.rate = 200;
@@ -56,6 +63,28 @@ TEST_F(FloorTest, RunsTheFarm) {
   options.duration = 1s;
   EXPECT_OK(run_farm(options).value().outcome);
   EXPECT_TRUE(std::filesystem::is_empty(mountpoints_[1]));
+  const FloorProtocol& protocol = get_floor_protocols()[GetParam()];
+  const auto commit_count = std::ranges::count(protocol.create_route, FloorHost::kDisk) +
+                            std::ranges::count(protocol.unlink_route, FloorHost::kDisk);
+  const FloorStatistics statistics = server_.take_statistics();
+  ASSERT_GT(statistics.scratch_file_count, 0);
+  EXPECT_GT(statistics.lock_hold_time, statistics.scratch_file_count * commit_count * 500us);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, FloorProtocolTest,
+                         testing::Range(size_t{0}, get_floor_protocols().size()));
+
+TEST(DirectoryLockMeterTest, CountsOverlappingHoldsOfOneDirectoryOnce) {
+  std::atomic<int64_t> nanoseconds = 0;
+  DirectoryLockMeter meter(nanoseconds);
+  meter.record_request(/*thread_id=*/1, /*directory=*/7, TimePoint(10ns));
+  meter.record_request(2, 7, TimePoint(20ns));
+  meter.record_request(3, 8, TimePoint(20ns));
+  meter.record_request(3, 0, TimePoint(25ns));
+  meter.record_request(1, 0, TimePoint(30ns));
+  meter.record_request(2, 0, TimePoint(50ns));
+  meter.record_request(2, 0, TimePoint(90ns));
+  EXPECT_EQ(nanoseconds, 45);
 }
 
 }  // namespace

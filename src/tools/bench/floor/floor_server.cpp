@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include "base/log.h"
@@ -12,32 +13,43 @@
 namespace rollfs {
 namespace {
 
-// Of the names and attributes of directories. The attributes of a file are never cached, because
-// nothing would invalidate its size after a write through another mount.
+// Of the names and attributes of directories. Only the attributes of assets and scratch files are
+// cached too, because nothing would invalidate a size after a write through another mount.
 constexpr uint64_t kCacheTimeoutSeconds = 1;
 // Of the name of a new file.
 constexpr uint32_t kNewFileTimeoutNanoseconds = 50'000'000;
 constexpr uint32_t kFileOpenFlags =
-    FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES | FOPEN_NOFLUSH;
+    FOPEN_DIRECT_IO | FOPEN_KEEP_CACHE | FOPEN_PARALLEL_DIRECT_WRITES;
+constexpr size_t kNodesPerDiskThread = 8;
 constexpr uint32_t kBlockSize = 4 * kKiB;
 constexpr uint64_t kReportedBlockCount = kTiB / kBlockSize;
 
 // Answers the requests of one mount on the thread that reads them.
 class FloorConnection {
  public:
-  FloorConnection(FloorTree& tree, FuseChannel channel) : tree_(tree), channel_(channel) {
-    add_lookup(tree.get_root());
+  FloorConnection(FloorCluster& cluster, size_t index, FuseChannel channel)
+      : tree_(cluster.tree),
+        protocol_(cluster.protocol),
+        index_(index),
+        channel_(channel),
+        node_(cluster, index, channel) {
+    add_lookup(tree_.get_root());
   }
 
   // Returns when the connection has ended.
   void serve_requests() {
     Bytes buffer(Filesystem::kMaxTransferSize + kBlockSize);
     while (const Result<size_t> size = channel_.read_request(buffer)) {
-      ArgumentReader arguments(std::span(buffer).first(*size));
-      header_ = arguments.read<fuse_in_header>();
-      if (const Result<> result = handle_request(arguments); !result) {
-        channel_.send_error(header_.unique, result.error().code);
+      if (*size > 0) {
+        ArgumentReader arguments(std::span(buffer).first(*size));
+        header_ = arguments.read<fuse_in_header>();
+        node_.begin_request(header_, arguments,
+                            header_.nodeid == 0 ? *tree_.get_root() : get_inode());
+        if (const Result<> result = handle_request(arguments); !result) {
+          node_.send_reply(result.error().code, {});
+        }
       }
+      node_.wait_for_request();
     }
   }
 
@@ -79,7 +91,7 @@ class FloorConnection {
   Result<> handle_file_request(ArgumentReader& arguments) {
     switch (header_.opcode) {
       case FUSE_GETATTR:
-        return send_attributes(get_inode().is_directory() ? kCacheTimeoutSeconds : 0);
+        return send_attributes(get_attribute_timeout(get_inode()));
       case FUSE_SETATTR:
         if (const auto input = arguments.read<fuse_setattr_in>(); (input.valid & FATTR_SIZE) != 0) {
           TRY(get_inode().set_size(input.size));
@@ -90,7 +102,7 @@ class FloorConnection {
         return send_reply();
       case FUSE_OPEN:
         TRY(get_inode().add_data_reference());
-        return send_reply(as_message(fuse_open_out{.open_flags = kFileOpenFlags}));
+        return send_reply(as_message(make_open_reply()));
       case FUSE_READLINK:
         return send_data({.size = PATH_MAX});
       case FUSE_READ:
@@ -111,15 +123,17 @@ class FloorConnection {
     switch (header_.opcode) {
       case FUSE_LOOKUP: {
         fuse_entry_out entry = add_lookup(TRY(get_inode().find_entry(arguments.read_string())));
-        entry.attr_valid = entry.entry_valid;
+        entry.attr_valid = get_attribute_timeout(*inodes_.at(entry.nodeid).inode);
         return send_reply(as_message(entry));
       }
       case FUSE_CREATE: {
         const uint32_t mode = arguments.read<fuse_create_in>().mode;
         fuse_entry_out entry = TRY(create_entry(mode, arguments));
         entry.entry_valid_nsec = kNewFileTimeoutNanoseconds;
-        return send_reply(
-            as_message(CreateReply{.entry = entry, .open = {.open_flags = kFileOpenFlags}}));
+        if (protocol_.getattr_route.empty()) {
+          entry.attr_valid = get_attribute_timeout(*inodes_.at(entry.nodeid).inode);
+        }
+        return send_reply(as_message(CreateReply{.entry = entry, .open = make_open_reply()}));
       }
       case FUSE_MKDIR:
         return send_reply(as_message(
@@ -147,6 +161,14 @@ class FloorConnection {
 
   FloorInode& get_inode() { return *inodes_.at(header_.nodeid).inode; }
 
+  static uint64_t get_attribute_timeout(const FloorInode& inode) {
+    return inode.is_directory() || inode.kind != FloorFileKind::kOther ? kCacheTimeoutSeconds : 0;
+  }
+
+  [[nodiscard]] fuse_open_out make_open_reply() const {
+    return {.open_flags = kFileOpenFlags | (protocol_.is_clustered ? 0 : FOPEN_NOFLUSH)};
+  }
+
   fuse_entry_out add_lookup(const FloorInode::Pointer& inode) {
     ++inodes_.try_emplace(inode->get_number(), KnownInode{inode}).first->second.lookup_count;
     return {.nodeid = inode->get_number(),
@@ -166,6 +188,8 @@ class FloorConnection {
   Result<fuse_entry_out> create_entry(uint32_t mode, ArgumentReader& arguments) {
     const std::string_view name = arguments.read_string();
     const FloorInode::Pointer inode = tree_.create_inode(mode);
+    inode->kind = classify_floor_file(name);
+    inode->creator_index = index_;
     if (S_ISREG(mode)) {
       TRY(inode->add_data_reference());  // CREATE also opens the file.
     } else if (S_ISLNK(mode)) {
@@ -177,7 +201,7 @@ class FloorConnection {
 
   // Always succeeds.
   Result<> send_reply(ByteSpan body = {}) {
-    channel_.send_reply(header_.unique, body);
+    node_.send_reply(0, body);
     return {};
   }
 
@@ -188,7 +212,7 @@ class FloorConnection {
 
   Result<> send_data(const fuse_read_in& input) {
     get_inode().read_data(input.offset, input.size,
-                          [&](ByteSpan data) { channel_.send_reply(header_.unique, data); });
+                          [&](ByteSpan data) { node_.send_reply(0, data); });
     return {};
   }
 
@@ -212,7 +236,10 @@ class FloorConnection {
   }
 
   FloorTree& tree_;
+  const FloorProtocol& protocol_;
+  size_t index_;
   FuseChannel channel_;
+  FloorNode node_;
   fuse_in_header header_{};                                 // Of the current request.
   boost::unordered_flat_map<uint64_t, KnownInode> inodes_;  // By number.
   boost::unordered_flat_map<uint64_t, Bytes> listings_;     // By file handle.
@@ -229,17 +256,44 @@ FloorServer::~FloorServer() {
   }
 }
 
+Result<> FloorServer::mount_all(const std::vector<std::string>& mountpoints) {
+  ::prctl(PR_SET_TIMERSLACK, 1UL);  // The threads inherit it.
+  for (size_t index = 0; index < mountpoints.size(); ++index) {
+    cluster_.node_endpoints.push_back(TRY(FloorEndpoint::create()));
+    if (index % kNodesPerDiskThread == 0) {
+      FloorEndpoint& disk = cluster_.disk_endpoints.emplace_back(TRY(FloorEndpoint::create()));
+      threads_.emplace_back([&disk](const std::stop_token& token) {
+        while (!token.stop_requested()) {
+          disk.poll_events(nullptr);
+        }
+      });
+    }
+  }
+  for (const std::string& mountpoint : mountpoints) {
+    TRY(add_mount(mountpoint));
+  }
+  return {};
+}
+
+FloorStatistics FloorServer::take_statistics() {
+  return {cluster_.scratch_file_count.exchange(0),
+          Duration(cluster_.lock_hold_nanoseconds.exchange(0))};
+}
+
 Result<> FloorServer::add_mount(const std::string& mountpoint) {
+  const size_t index = mounts_.size();
   const KernelMount& mount = mounts_.emplace_back(
       TRY(KernelMount::create({.source = "floor",
                                .mountpoint = mountpoint,
                                .mount_flags = MS_NOSUID | MS_NODEV | MS_NOATIME})));
   const FuseChannel channel = mount.get_channel();
   // A blocking read() saves the poll() before it.
-  if (::fcntl(channel.get_descriptor(), F_SETFL, 0) != 0) {
+  if (cluster_.protocol.is_clustered) {
+    TRY(cluster_.node_endpoints[index].watch_descriptor(channel.get_descriptor()));
+  } else if (::fcntl(channel.get_descriptor(), F_SETFL, 0) != 0) {
     return make_system_error("cannot configure /dev/fuse");
   }
-  threads_.emplace_back([this, channel] { FloorConnection(tree_, channel).serve_requests(); });
+  threads_.emplace_back([=, this] { FloorConnection(cluster_, index, channel).serve_requests(); });
   return {};
 }
 

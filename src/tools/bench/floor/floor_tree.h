@@ -14,6 +14,16 @@
 
 namespace rollfs {
 
+enum class FloorFileKind : uint8_t { kOther, kScratch, kAsset };
+
+// Knows the names that the workloads use.
+inline FloorFileKind classify_floor_file(std::string_view name) {
+  if (name.ends_with(".tmp")) {
+    return FloorFileKind::kScratch;
+  }
+  return name.ends_with(".tx") ? FloorFileKind::kAsset : FloorFileKind::kOther;
+}
+
 // A file, directory or symbolic link. It has no owner, no timestamps and no hard links.
 // Thread-safe.
 class FloorInode {
@@ -56,6 +66,11 @@ class FloorInode {
   [[nodiscard]] Bytes encode_entries() const;
 
   static ByteSpan clamp_range(ByteSpan bytes, uint64_t offset, uint64_t size);
+
+  // These two are set before the inode has a name.
+  FloorFileKind kind = FloorFileKind::kOther;
+  size_t creator_index = 0;
+  std::atomic<bool> has_second_node = false;  // Another mount has looked this scratch file up.
 
  private:
   Result<> resize_data(uint64_t size);  // Requires mutex_.
