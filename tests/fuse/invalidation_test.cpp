@@ -296,6 +296,20 @@ TEST_F(InodeLimitTest, ReleasesIdleInodesAndKeepsThePathsOfOpenOnes) {
             get_path("open"));
 }
 
+TEST_F(InodeLimitTest, ReleasesIdleDirectoriesAndKeepsThePathsOfOpenOnes) {
+  ASSERT_TRUE(std::filesystem::create_directories(get_path("parent/open")));
+  const FileDescriptor directory = open_file("parent/open", O_PATH);
+  for (size_t index = 0; index < 300; ++index) {
+    ASSERT_TRUE(std::filesystem::create_directory(get_path(std::to_string(index))));
+  }
+  EXPECT_TRUE(wait_on_loop([&] {
+    session_->set_inode_limit(kMaxInodeCount);
+    return filesystem_.get_reference_count() <= kMaxInodeCount / 3;
+  }));
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", directory.get())),
+            get_path("parent/open"));
+}
+
 TEST_F(InodeLimitTest, KeepsThePathOfAFileThatIsOpenedAfterItsSelection) {
   const FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
   ASSERT_EQ(::mknod(get_path("idle").c_str(), S_IFREG, 0), 0);

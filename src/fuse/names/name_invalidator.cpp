@@ -15,6 +15,9 @@ constexpr size_t kLookupScanLength = 8;
 // The limit also falls while there is no lookup, when file data needs the memory.
 constexpr size_t kLimitChangeScanLength = 1024;
 constexpr Duration kFullPruningInterval = 1s;
+constexpr Duration kDirectoryExcessTimeout = 10s;
+// A directory has twice the locks of a file, and three times its cached objects.
+constexpr size_t kDirectoryWeight = 3;
 
 }  // namespace
 
@@ -66,8 +69,26 @@ void NameInvalidator::set_inode_limit(size_t count) {
   release_excess_inodes(kLimitChangeScanLength);
 }
 
+size_t NameInvalidator::get_directory_weight() const {
+  // Only the second count includes freed files.
+  const size_t count = table_.get_inode_count();
+  return kDirectoryWeight * (count - std::min(count, table_.get_non_directory_count() + 1));
+}
+
 bool NameInvalidator::is_over_inode_limit() const {
-  return !is_stopped_ && table_.get_non_directory_count() > inode_limit_ + evicted_inodes_.size();
+  return !is_stopped_ && table_.get_non_directory_count() + get_directory_weight() >
+                             inode_limit_ + evicted_inodes_.size();
+}
+
+// The dentry of an absent name keeps its directory in use, and has no inode to prune.
+bool NameInvalidator::check_directory_excess() {
+  const TimePoint now = loop_.get_time();
+  const TimePoint start_time = std::exchange(directory_excess_start_, {}).value_or(now);
+  const bool has_excess = get_directory_weight() > inode_limit_ + (inode_limit_ / 2);
+  if (has_excess && now < start_time + kDirectoryExcessTimeout) {
+    directory_excess_start_ = start_time;
+  }
+  return has_excess && !directory_excess_start_;
 }
 
 // The CLOCK algorithm.
@@ -75,7 +96,11 @@ void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
   for (size_t step = 0; step < max_scan_length && is_over_inode_limit(); ++step) {
     eviction_cursor_ = (eviction_cursor_ + 1) % table_.get_id_limit();
     KernelInode& inode = table_.get_inode(eviction_cursor_);
-    if (!std::exchange(inode.is_recently_used, false) && !inode.is_directory &&
+    // Directories that are in use must not displace all files.
+    const bool is_evictable =
+        inode.is_directory ? eviction_cursor_ != FUSE_ROOT_ID
+                           : table_.get_non_directory_count() > inode_limit_ / 4;
+    if (!std::exchange(inode.is_recently_used, false) && is_evictable &&
         inode.open_count == 0 && inode.lookup_count > 0) {
       evicted_inodes_.push_back(eviction_cursor_);
     }
@@ -91,9 +116,9 @@ Task<> NameInvalidator::prune_evicted_inodes() {
     co_await sleep_for(loop_, kBatchDelay);
     const auto count = std::ssize(evicted_inodes_);
     const bool is_selective =
-        co_await call_on_worker(workers_, [channel = channel_, inodes = evicted_inodes_,
+        co_await call_on_worker(workers_, [channel = channel_, inodes = evicted_inodes_, prunes_all = check_directory_excess(),
                                            device_number = worker_.get_device_number()] {
-          if (channel.prune_inodes(inodes) || !channel.is_connected()) {
+          if ((!prunes_all && channel.prune_inodes(inodes)) || !channel.is_connected()) {
             return true;
           }
           prune_all_dentries(device_number);

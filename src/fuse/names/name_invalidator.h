@@ -38,7 +38,7 @@ class NameInvalidator {
   // Takes the kernel's lock of each parent through a notification, which needs no access to the
   // mount. Returns false if that blocks.
   Task<bool> try_pass_parent_locks(std::vector<Name> names);
-  // Call after each lookup. Prunes a few idle non-directories if there are too many.
+  // Call after each lookup. Prunes a few idle inodes if there are too many.
   void enforce_inode_limit();
   // Replaces `max_inode_count` with `count`, if that is less, and prunes part of the excess.
   void set_inode_limit(size_t count);
@@ -59,7 +59,11 @@ class NameInvalidator {
   };
   using InodeBatchList = std::list<std::vector<QueuedInode>>;
 
+  // In the unit of the limit, which is a file.
+  [[nodiscard]] size_t get_directory_weight() const;
   [[nodiscard]] bool is_over_inode_limit() const;
+  // True if the directories have long exceeded the limit despite their pruning.
+  bool check_directory_excess();
   void release_excess_inodes(size_t max_scan_length);
   Task<> prune_evicted_inodes();
   void start_batch();
@@ -83,6 +87,7 @@ class NameInvalidator {
   MountWorker& worker_;
   size_t inode_limit_ = max_inode_count_;
   KernelInodeId eviction_cursor_ = 0;
+  std::optional<TimePoint> directory_excess_start_;
   std::vector<KernelInodeId> evicted_inodes_;  // Including those that are being pruned.
   std::vector<QueuedInode> queued_inodes_;
   InodeBatchList released_inodes_;  // Being pruned, postponed or revalidated.
