@@ -71,6 +71,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 
 - [membership](membership.md): Mechanisms of views, heartbeats and takeover
 - [repeated-failures](repeated-failures.md): Failures that end just before their timeout add up
+- [shorter-recoveries](shorter-recoveries.md): A link timeout of 7 s, and heartbeats with their issue times
 - [two-failures](two-failures.md): A successor continues the eviction timeouts
 - [peer-transport](peer-transport.md): Reliable, ordered and batched messages between nodes
 - [block-device](block-device.md): Reservations by passthrough, the host lock and multipath

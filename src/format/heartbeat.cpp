@@ -14,6 +14,7 @@ constexpr unsigned kMajorShift = 4;
 constexpr unsigned kMaxMajor = 15;
 constexpr unsigned kMinorShift = 8;
 constexpr Duration kDurationUnit = 100ms;
+constexpr uint64_t kMaxIssueTime = uint64_t{1} << 61U;  // 73 years, so that no sum overflows.
 
 struct PackedHeartbeat {
   Le64 incarnation;
@@ -32,6 +33,7 @@ static_assert(sizeof(PackedUnreachablePeer) == 4);
 struct PackedObservations {
   static constexpr uint8_t kHasOutage = 1;
   static constexpr uint8_t kHasRecovery = 2;
+  static constexpr uint8_t kHasIssueTime = 16;
 
   uint8_t flags;
   uint8_t silent_member_count;
@@ -70,7 +72,8 @@ void encode_observations(const Heartbeat& heartbeat, Bytes& output) {
   CHECK(heartbeat.silent_members.size() <= Heartbeat::kMaxSilentMemberCount);
   const OutageReport outage = heartbeat.outage.value_or(OutageReport{});
   const int flags = (heartbeat.outage ? PackedObservations::kHasOutage : 0) |
-                    (outage.has_recovery ? PackedObservations::kHasRecovery : 0);
+                    (outage.has_recovery ? PackedObservations::kHasRecovery : 0) |
+                    (heartbeat.issue_time ? PackedObservations::kHasIssueTime : 0);
   append_packed(output, PackedObservations{.flags = static_cast<uint8_t>(flags),
                                            .silent_member_count = static_cast<uint8_t>(
                                                heartbeat.silent_members.size()),
@@ -79,6 +82,9 @@ void encode_observations(const Heartbeat& heartbeat, Bytes& output) {
   for (const SilentMember& member : heartbeat.silent_members) {
     append_packed(
         output, PackedSilentMember{member.slot, member.sequence, encode_duration(member.duration)});
+  }
+  if (heartbeat.issue_time) {
+    append_packed(output, Le64(heartbeat.issue_time->time_since_epoch().count()));
   }
 }
 
@@ -93,6 +99,10 @@ void decode_observations(ByteReader& reader, Heartbeat& heartbeat) {
     const auto member = reader.read<PackedSilentMember>();
     heartbeat.silent_members.push_back(
         {member.slot, member.sequence, decode_duration(member.duration)});
+  }
+  if ((packed.flags & PackedObservations::kHasIssueTime) != 0) {
+    const uint64_t time = reader.read<Le64>();
+    heartbeat.issue_time = TimePoint(Duration(std::min(time, kMaxIssueTime)));
   }
 }
 
@@ -110,7 +120,7 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat, const Superblock& superblock)
     append_packed(metadata.payload,
                   PackedUnreachablePeer{peer.slot, encode_duration(peer.duration)});
   }
-  if (heartbeat.outage || !heartbeat.silent_members.empty()) {
+  if (heartbeat.outage || !heartbeat.silent_members.empty() || heartbeat.issue_time) {
     encode_observations(heartbeat, metadata.payload);
   }
   Bytes sector(superblock.sector_size);

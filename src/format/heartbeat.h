@@ -35,7 +35,7 @@ struct OutageReport {
 
 struct Heartbeat {
   // Fits the smallest sector, and exceeds the number of masters.
-  static constexpr size_t kMaxUnreachablePeerCount = 100;
+  static constexpr size_t kMaxUnreachablePeerCount = 96;
   static constexpr size_t kMaxSilentMemberCount = 8;
 
   NodeId id;
@@ -48,6 +48,8 @@ struct Heartbeat {
   std::vector<SilentMember> silent_members;
   // That of view `view_epoch`, if the member has installed it. Releases before 1.3.0 omit it.
   std::optional<ProtocolVersion> active_version;
+  // On the writer's clock. Releases before 1.3.0 omit it. See HeartbeatWriter.
+  std::optional<TimePoint> issue_time;
 
   bool operator==(const Heartbeat&) const = default;
 };

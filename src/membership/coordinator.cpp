@@ -304,7 +304,12 @@ Task<Result<>> Coordinator::commit_view(View next) {
 Task<> Coordinator::monitor_links() {
   while (true) {
     co_await sleep_for(context_.loop, kLinkMonitorInterval);
-    if (observe_links()) {
+    const Duration timeout = get_link_timeout(member_.get_timeouts());
+    const auto has_just_timed_out = [&](const LinkFailure& failure) {
+      return failure.duration >= timeout && failure.duration < timeout + 2 * kLinkMonitorInterval;
+    };
+    if (observe_links() ||
+        std::ranges::any_of(context_.messenger.get_link_failures(), has_just_timed_out)) {
       trigger_.signal();
     }
   }

@@ -34,7 +34,7 @@ std::string describe_observation(EvictionCause cause, const Timeouts& timeouts) 
       return fmt::format(
           "it reaches the disk, but a network link to another member has failed for {} ms, or "
           "after other failures",
-          timeouts.partial_failure / 1ms);
+          get_link_timeout(timeouts) / 1ms);
     case EvictionCause::kKeyRemoved:
       return "its reservation key is no longer registered on the disk";
     case EvictionCause::kReplaced:
@@ -72,7 +72,8 @@ std::string explain_eviction_cause(EvictionCause cause, const Timeouts& timeouts
 }
 
 bool has_missed_heartbeat(const MemberHealth& health, const Timeouts& timeouts) {
-  return health.disk_silence >= 2 * timeouts.heartbeat_interval;
+  return health.disk_silence >= 2 * timeouts.heartbeat_interval ||
+         (health.refuses_connections && health.heartbeat_age >= timeouts.lease);
 }
 
 std::optional<EvictionCause> find_eviction_cause(const MemberHealth& health,
@@ -101,14 +102,19 @@ void add_failed_link(FailureGraph& graph, NodeId first, NodeId second) {
 std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links,
                                         const FailureGraph& recent_failures, NodeId coordinator,
                                         size_t member_count, const Timeouts& timeouts) {
-  if (std::ranges::none_of(links, [&](const FailedLink& link) {
-        return link.is_overdue || link.duration >= timeouts.partial_failure;
-      })) {
+  const auto has_timed_out = [&](const FailedLink& link) {
+    return link.is_overdue || link.duration >= get_link_timeout(timeouts);
+  };
+  if (std::ranges::none_of(links, has_timed_out)) {
     return {};
   }
   // The links of one partition are noticed at different times, so younger failures count too.
   FailureGraph graph;
+  FailureGraph timed_out;
   for (const FailedLink& link : links) {
+    if (has_timed_out(link)) {
+      add_failed_link(timed_out, link.first, link.second);
+    }
     if (link.duration + link.earlier_duration >= get_noise_threshold(timeouts)) {
       add_failed_link(graph, link.first, link.second);
     }
@@ -142,8 +148,16 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links,
     return std::tuple(node.second.size(), recent_count, node.first != coordinator,
                       unreachable.contains(node.first), node.first.incarnation, node.first.slot);
   };
-  while (!graph.empty()) {
-    victims.push_back(std::ranges::max_element(graph, {}, get_priority)->first);
+  // A younger failure alone evicts nobody: it can be the pause of a member, with its own timeout.
+  const auto is_candidate = [&](const FailureGraph::value_type& node) {
+    return std::ranges::any_of(timed_out[node.first],
+                               [&](NodeId peer) { return node.second.contains(peer); });
+  };
+  const auto get_rank = [&](const auto& node) {
+    return std::pair(is_candidate(node), get_priority(node));
+  };
+  while (std::ranges::any_of(graph, is_candidate)) {
+    victims.push_back(std::ranges::max_element(graph, {}, get_rank)->first);
     remove_node(graph, victims.back());
   }
   std::ranges::sort(victims);

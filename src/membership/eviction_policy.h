@@ -31,6 +31,7 @@ struct MemberHealth {
   Duration network_silence{};
   bool refuses_connections = false;
   bool has_heartbeat = true;  // False between its admission and its first heartbeat.
+  Duration heartbeat_age{};   // Unlike `disk_silence`, it includes pauses of the disk.
 };
 
 // True if the member has missed at least one heartbeat.
@@ -59,7 +60,15 @@ void add_failed_link(FailureGraph& graph, NodeId first, NodeId second);
 // A shorter failure may be a delay under load.
 inline Duration get_noise_threshold(const Timeouts& timeouts) { return timeouts.silence / 2; }
 
-// Returns nothing until a link is overdue or has failed for `timeouts.partial_failure`. Then
+// A member tests all its links once one has failed for this time.
+inline Duration get_link_test_delay(const Timeouts& timeouts) { return timeouts.lease; }
+// By then the results of those tests have passed the noise threshold, and are in the heartbeats.
+inline Duration get_link_timeout(const Timeouts& timeouts) {
+  return get_link_test_delay(timeouts) + get_noise_threshold(timeouts) +
+         (3 * timeouts.heartbeat_interval);
+}
+
+// Returns nothing until a link is overdue or has failed for get_link_timeout(). Then
 // returns a small set of members, possibly with the coordinator, without which no link has reached
 // the noise threshold. A tie keeps the member with fewer `recent_failures`, since links recover
 // one by one and the last one does not show which end was faulty. Then it keeps the coordinator's

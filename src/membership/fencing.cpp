@@ -74,7 +74,7 @@ Task<Result<>> wait_for_lease_expiry(EventLoop& loop, HeartbeatMonitor& monitor,
   while (true) {
     TimePoint expiry = loop.get_time();
     for (const NodeId id : ids) {
-      expiry = std::max(expiry, monitor.get_last_renewal_bound(id) + lease + lease / 8);
+      expiry = std::max(expiry, monitor.get_lease_bound(id, lease));
     }
     co_await sleep_until(expiry);
     const bool has_changed = CO_TRY(co_await monitor.read_heartbeats(ids));

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace rollfs {
+namespace {
+
+// Returns the longest time on this clock that `duration` on that of another node can take.
+Duration add_clock_margin(Duration duration) { return duration + (duration / 8); }
+
+}  // namespace
 
 const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot) {
   const Member* member = view.find_member_in_slot(slot);
@@ -60,7 +66,9 @@ bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector, TimePoint read_
   Observation current{.change_time = now,
                       .change_clock_value = silence_clock_,
                       .read_time = read_time,
-                      .renewal_bound = now};
+                      .renewal_bound = now,
+                      .issue_bound = now,
+                      .continuous_since = now};
   if (Result<Heartbeat> heartbeat = decode_heartbeat(sector, superblock_, id.slot)) {
     current.heartbeat = std::move(*heartbeat);
   }
@@ -70,12 +78,36 @@ bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector, TimePoint read_
     previous.is_unreadable = false;
     if (now - std::exchange(previous.read_time, read_time) > kMaxObservationGap) {
       previous.renewal_bound = std::max(previous.renewal_bound, now - kMaxObservationGap);
+      previous.continuous_since = now;
     }
     return false;
   }
+  current.issue_bound = find_issue_bound(entry->second, current);
+  current.refuses_connections = entry->second.refuses_connections;
   entry->second = std::move(current);
   inherited_silences_.erase(id);
   return true;
+}
+
+// The clock of a live writer can stop with its virtual machine, so only the bounds of a dead one
+// build on each other.
+TimePoint HeartbeatMonitor::find_issue_bound(const Observation& previous,
+                                             const Observation& current) {
+  const std::optional<Heartbeat>& earlier = previous.heartbeat;
+  const std::optional<Heartbeat>& later = current.heartbeat;
+  if (!earlier || !later || earlier->id != later->id || !earlier->issue_time ||
+      !later->issue_time || *later->issue_time <= *earlier->issue_time) {
+    return current.change_time;
+  }
+  const TimePoint base = previous.refuses_connections ? previous.issue_bound : previous.change_time;
+  return std::min(current.change_time,
+                  base + add_clock_margin(*later->issue_time - *earlier->issue_time));
+}
+
+void HeartbeatMonitor::set_refusal(NodeId id, bool refuses_connections) {
+  if (const auto entry = observations_.find(id); entry != observations_.end()) {
+    entry->second.refuses_connections = refuses_connections;
+  }
 }
 
 void HeartbeatMonitor::advance_silence_clock(const Timeouts& timeouts) {
@@ -133,11 +165,26 @@ uint16_t HeartbeatMonitor::get_short_sequence(NodeId id) const {
   return heartbeat != nullptr ? static_cast<uint16_t>(heartbeat->sequence) : 0;
 }
 
-TimePoint HeartbeatMonitor::get_last_renewal_bound(NodeId id) const {
+Duration HeartbeatMonitor::get_heartbeat_age(NodeId id) const {
+  return find_heartbeat(id) != nullptr ? loop_.get_time() - observations_.at(id).issue_bound
+                                       : Duration{};
+}
+
+TimePoint HeartbeatMonitor::get_lease_bound(NodeId id, Duration lease) const {
   // An undecodable or unreadable sector proves nothing about the writes that preceded it.
-  return find_heartbeat(id) != nullptr && !observations_.at(id).is_unreadable
-             ? observations_.at(id).renewal_bound
-             : loop_.get_time();
+  const Heartbeat* heartbeat = find_heartbeat(id);
+  if (heartbeat == nullptr || observations_.at(id).is_unreadable) {
+    return loop_.get_time() + add_clock_margin(lease);
+  }
+  const Observation& observation = observations_.at(id);
+  const TimePoint bound = observation.renewal_bound + add_clock_margin(lease);
+  // The late copy of a completed heartbeat could hide the renewals of a writer that still runs.
+  if (!heartbeat->issue_time || !observation.refuses_connections) {
+    return bound;
+  }
+  return std::min(
+      bound, std::max(observation.issue_bound + add_clock_margin(lease),
+                      observation.continuous_since + add_clock_margin(get_read_back_lease(lease))));
 }
 
 }  // namespace rollfs

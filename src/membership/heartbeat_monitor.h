@@ -14,6 +14,10 @@ namespace rollfs {
 // return the same content. See HeartbeatWriter.
 inline constexpr Duration kMaxObservationGap = 1s;
 
+// How long the lease from an overtaking heartbeat lasts after a read that has returned it, if the
+// writer states its issue times.
+inline Duration get_read_back_lease(Duration lease) { return lease / 4; }
+
 // Returns the member that `heartbeat` means by `slot`, or null if a later one has that slot now.
 const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot);
 
@@ -32,6 +36,8 @@ class HeartbeatMonitor {
   void advance_silence_clock(const Timeouts& timeouts);
   // Counts the silences that `heartbeat`, which has just been read, reports of members of `view`.
   void inherit_silences(const Heartbeat& heartbeat, const View& view);
+  // Records whether the address of `id`, which has been read, refuses connections.
+  void set_refusal(NodeId id, bool refuses_connections);
   // Drops the observations of nodes that are neither members of `view` nor await recovery.
   void drop_departed_nodes(const View& view);
 
@@ -40,9 +46,11 @@ class HeartbeatMonitor {
   // Returns for how long the sector of `id` has been seen unchanged, here or by a reporter.
   [[nodiscard]] Duration get_silence(NodeId id) const;
   [[nodiscard]] SilentMember report_silence(NodeId id) const;
-  // Returns a time after the issue of every heartbeat of `id` that succeeded before the last read,
-  // and renews its lease.
-  [[nodiscard]] TimePoint get_last_renewal_bound(NodeId id) const;
+  // Returns how long ago at least the last heartbeat of `id` was issued, or 0 without one.
+  [[nodiscard]] Duration get_heartbeat_age(NodeId id) const;
+  // Returns the time by which the heartbeats of `id` that succeeded before the last read give it no
+  // lease, even if the clock rates differ by 12%.
+  [[nodiscard]] TimePoint get_lease_bound(NodeId id, Duration lease) const;
 
  private:
   struct Observation {
@@ -50,8 +58,11 @@ class HeartbeatMonitor {
     TimePoint change_time;        // When a read first returned `heartbeat`.
     Duration change_clock_value;  // `silence_clock_` at `change_time`.
     TimePoint read_time;          // When the last read was issued.
-    TimePoint renewal_bound;
-    bool is_unreadable = false;  // At the last read.
+    TimePoint renewal_bound;      // After the issue of each heartbeat that renews the lease.
+    TimePoint issue_bound;        // After the issue of `heartbeat`.
+    TimePoint continuous_since;   // Reads without a gap have returned `heartbeat` since then.
+    bool is_unreadable = false;   // At the last read.
+    bool refuses_connections = false;
   };
 
   struct InheritedSilence {
@@ -59,6 +70,7 @@ class HeartbeatMonitor {
     Duration change_clock_value;
   };
 
+  static TimePoint find_issue_bound(const Observation& previous, const Observation& current);
   [[nodiscard]] uint16_t get_short_sequence(NodeId id) const;
   Task<Result<bool>> read_sectors_separately(std::vector<NodeId> ids);
   // Returns true if `sector` differs from an earlier observation.

@@ -22,7 +22,12 @@ Task<> HeartbeatWriter::run() {
       co_await completed_.wait_until(overtaking_time);
     }
     if (has_latest_succeeded_ == true && pending_count_ > 0) {
-      co_await confirm_overtaking_heartbeat(issue_time);
+      co_await sleep_for(context_.loop, kMaxObservationGap + kMaxObservationGap / 8);
+      // It has completed, so no repetition of an earlier one has replaced it if it is still stored.
+      if (co_await read_stored_sequence() == issued_sequence_) {
+        count_probe("membership.overtaking_renewal");
+        writes.spawn_inline(renew_while_stored(issued_sequence_, issue_time + timeouts_.lease));
+      }
     }
     while (pending_count_ == kMaxPendingCount) {
       co_await completed_.wait();
@@ -40,12 +45,13 @@ Task<> HeartbeatWriter::write_heartbeat() {
   }
   Heartbeat heartbeat = callbacks_.describe_member();
   heartbeat.sequence = ++issued_sequence_;
-  slot_ = heartbeat.id.slot;
-  latest_sector_ = Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock));
+  heartbeat.issue_time = issue_time;
+  id_ = heartbeat.id;
+  const Buffer sector = Buffer::copy_from(encode_heartbeat(heartbeat, context_.superblock));
   has_latest_succeeded_.reset();
   // Durable, because an observer must never see a renewal revert to an earlier heartbeat.
   const Result<> written = co_await context_.disk.write(
-      context_.superblock.get_heartbeat_offset(slot_), {latest_sector_}, Durability::kDurable);
+      context_.superblock.get_heartbeat_offset(id_.slot), {sector}, Durability::kDurable);
   --pending_count_;
   if (heartbeat.sequence == issued_sequence_) {
     has_latest_succeeded_ = written.has_value();
@@ -67,17 +73,25 @@ Task<> HeartbeatWriter::write_heartbeat() {
   callbacks_.on_completion(written);
 }
 
-// Only this member writes its sector, and the latest heartbeat has completed. So if the sector
-// still has it, no repetition of an earlier one has replaced it.
-Task<> HeartbeatWriter::confirm_overtaking_heartbeat(TimePoint issue_time) {
-  co_await sleep_for(context_.loop, kMaxObservationGap + kMaxObservationGap / 8);
+Task<uint64_t> HeartbeatWriter::read_stored_sequence() {
+  const Superblock& superblock = context_.superblock;
   const Result<Buffer> sector = co_await run_with_timeout(
       context_.loop, kMaxObservationGap,
-      context_.disk.read(context_.superblock.get_heartbeat_offset(slot_), latest_sector_.size()));
-  if (sector && std::ranges::equal(sector->get_span(), latest_sector_.get_span())) {
-    count_probe("membership.overtaking_renewal");
-    lease_expiry_ = issue_time + timeouts_.lease;
-    callbacks_.on_completion({});
+      context_.disk.read(superblock.get_heartbeat_offset(id_.slot), superblock.sector_size));
+  const Result<Heartbeat> heartbeat =
+      sector ? decode_heartbeat(sector->get_span(), superblock, id_.slot) : make_error(EIO);
+  co_return heartbeat && heartbeat->id == id_ ? heartbeat->sequence : 0;
+}
+
+Task<> HeartbeatWriter::renew_while_stored(uint64_t sequence, TimePoint max_expiry) {
+  while (lease_expiry_ < max_expiry && context_.loop.get_time() < max_expiry) {
+    const TimePoint read_time = context_.loop.get_time();
+    if (co_await read_stored_sequence() >= sequence) {
+      const TimePoint expiry = read_time + get_read_back_lease(timeouts_.lease);
+      lease_expiry_ = std::max(lease_expiry_, std::min(expiry, max_expiry));
+      callbacks_.on_completion({});
+    }
+    co_await sleep_until(read_time + timeouts_.heartbeat_interval / 4);
   }
 }
 

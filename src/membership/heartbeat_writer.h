@@ -13,7 +13,7 @@ namespace rollfs {
 // the lease duration, further ones overtake it, and show that the member is alive. If only the
 // reply was lost, the repetition restores a content that an observer has seen before, and can hide
 // them from it. So they renew the lease only after they have stayed on the disk for
-// kMaxObservationGap.
+// kMaxObservationGap, and only while reads still return them.
 class HeartbeatWriter {
  public:
   struct Callbacks {
@@ -41,14 +41,15 @@ class HeartbeatWriter {
 
  private:
   Task<> write_heartbeat();
-  Task<> confirm_overtaking_heartbeat(TimePoint issue_time);
+  // Returns the sequence of this member's heartbeat on the disk, or 0.
+  Task<uint64_t> read_stored_sequence();
+  Task<> renew_while_stored(uint64_t sequence, TimePoint max_expiry);
 
   MembershipContext& context_;
   Timeouts timeouts_;
   Callbacks callbacks_;
   TimePoint lease_expiry_{};
-  SlotIndex slot_ = 0;
-  Buffer latest_sector_;
+  NodeId id_;
   uint64_t issued_sequence_ = 0;
   uint64_t flushed_sequence_ = 0;  // No earlier heartbeat can replace this one.
   uint64_t success_count_ = 0;

@@ -65,11 +65,15 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
     context_.messenger.probe_peer(view_->coordinator);
     probe_peers_lost_by_coordinator();
   }
-  // A dead peer would have been evicted by now, so the network is at fault. Find out where.
+  // The fault is that of the peer if the coordinator cannot reach it either. Else find out where.
   const TimePoint now = context_.loop.get_time();
-  if (!peers.empty() &&
-      (peers.front().duration >= timeouts_.silence ||
-       failure_history_.is_urgent(now - peers.front().duration, timeouts_, now))) {
+  const auto needs_link_tests = [&](const UnreachablePeer& peer) {
+    const Member* member = view_->find_member_in_slot(peer.slot);
+    const bool is_suspect = member == nullptr || member->is_suspect;
+    return peer.duration >= (is_suspect ? timeouts_.silence : get_link_test_delay(timeouts_)) ||
+           failure_history_.is_urgent(now - peer.duration, timeouts_, now);
+  };
+  if (std::ranges::any_of(peers, needs_link_tests)) {
     const std::vector<size_t> shard_counts = count_shards_by_slot(*view_);
     for (const Member& member : view_->members) {
       if (member.id != id_ &&
@@ -193,7 +197,9 @@ Task<Result<>> LocalMember::observe_members(std::vector<NodeId> ids) {
     context_.monitor.advance_silence_clock(timeouts_);
   }
   silent_members_.clear();
+  const std::vector<LinkFailure> link_failures = context_.messenger.get_link_failures();
   for (const NodeId id : ids) {
+    context_.monitor.set_refusal(id, get_health(id, link_failures).refuses_connections);
     if (has_missed_heartbeat({.disk_silence = context_.monitor.get_silence(id)}, timeouts_)) {
       silent_members_.push_back(context_.monitor.report_silence(id));
     }
@@ -221,6 +227,7 @@ MemberHealth LocalMember::get_health(NodeId id,
   if (failure != link_failures.end() && failure->peer == id) {
     health.network_silence = failure->duration;
     health.refuses_connections = failure->is_process_dead;
+    health.heartbeat_age = context_.monitor.get_heartbeat_age(id);
   }
   return health;
 }

@@ -96,8 +96,8 @@ TEST_P(VictimTest, LapsedLeaseStallsWithoutEviction) {
 
 TEST_P(VictimTest, IsolationEvictsSmallerSideOrKeepsCoordinator) {
   cluster.set_isolated(victim_index, true);
-  expect_eviction(cluster, GetParam().node_count == 2 ? std::vector<size_t>{0} : survivors, 14s,
-                  21s);
+  expect_eviction(cluster, GetParam().node_count == 2 ? std::vector<size_t>{0} : survivors, 6s,
+                  13s);
 }
 
 TEST(FailureTest, ReplayWaitsForFreshLeaseOnSlowClock) {
@@ -155,7 +155,7 @@ TEST(FailureTest, OneWayFailureOfCoordinatorLinkEvictsOtherEnd) {
     TestCluster cluster({.node_count = 4});
     ASSERT_OK(cluster.join_all());
     cluster.set_link_blocked(is_outgoing ? 0 : 2, is_outgoing ? 2 : 0, true);
-    expect_eviction(cluster, {0, 1, 3}, 14s, 21s);
+    expect_eviction(cluster, {0, 1, 3}, 6s, 13s);
   }
 }
 
@@ -164,7 +164,7 @@ TEST(FailureTest, FailedLinkBetweenMembersEvictsYoungerOne) {
   ASSERT_OK(cluster.join_all());
   cluster.set_link_blocked(1, 2, true);
   cluster.get_node(1).incarnation->messenger->probe_peer(cluster.get_node(2).get_id());
-  expect_eviction(cluster, {0, 1, 3}, 14s, 21s);
+  expect_eviction(cluster, {0, 1, 3}, 6s, 13s);
 }
 
 TEST(FailureTest, PartitionKeepsLargerSideOrCoordinatorSide) {
@@ -174,7 +174,7 @@ TEST(FailureTest, PartitionKeepsLargerSideOrCoordinatorSide) {
     TestCluster cluster({.node_count = 6});
     ASSERT_OK(cluster.join_all());
     partition_cluster(cluster, first_side_size);
-    expect_eviction(cluster, survivors, 14s, 21s);
+    expect_eviction(cluster, survivors, 6s, 13s);
   }
 }
 
@@ -185,7 +185,7 @@ TEST(FailureTest, PartitionOfLargeClusterKeepsMajorityWithEveryMaster) {
   partition_cluster(cluster, 72);
   std::vector<size_t> survivors = cluster.get_all_indexes();
   survivors.resize(72);
-  expect_eviction(cluster, survivors, 4s, 9s);
+  expect_eviction(cluster, survivors, 2500ms, 7500ms);
 }
 
 TEST(FailureTest, PartitionOfLargeClusterRemovesCoordinatorAndMastersInOneRound) {
@@ -195,7 +195,7 @@ TEST(FailureTest, PartitionOfLargeClusterRemovesCoordinatorAndMastersInOneRound)
   partition_cluster(cluster, 70);
   std::vector<size_t> survivors = cluster.get_all_indexes();
   survivors.erase(survivors.begin(), survivors.begin() + 70);
-  expect_eviction(cluster, survivors, 4s, 9s);
+  expect_eviction(cluster, survivors, 2500ms, 7500ms);
 }
 
 TEST(FailureTest, MemberCatchesUpOnMissedViews) {

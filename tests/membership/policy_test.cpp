@@ -176,7 +176,8 @@ TEST(EvictionPolicyTest, EvictsFewestMembersForFailedLinks) {
   const auto select_victims = [&](const std::vector<FailedLink>& links) {
     return select_link_victims(links, {}, coordinator, 10, {});
   };
-  EXPECT_THAT(select_victims({{first, second, 14s}}), IsEmpty());
+  EXPECT_THAT(select_victims({{first, second, 6900ms}}), IsEmpty());
+  EXPECT_THAT(select_victims({{first, second, 7s}}), ElementsAre(second));
   EXPECT_THAT(select_victims({{first, second, 15s}, {first, coordinator, 1s}}),
               ElementsAre(second));
   EXPECT_THAT(select_victims({{first, second, 15s}, {first, coordinator, 6s}}), ElementsAre(first));

@@ -29,6 +29,11 @@ class RepeatedFailureTest : public testing::TestWithParam<PartialFailure> {
     cluster.run_for(working_duration);
   }
 
+  // Returns `duration`, or a time below the link timeout if the network fails.
+  static Duration limit_duration(Duration duration) {
+    return GetParam() == PartialFailure::kNetwork ? 6s : duration;
+  }
+
   bool has_all_members() { return cluster.get_view(kObserver).get_member_ids() == initial_ids; }
 
   // Returns the number of failures up to the first eviction, or 0 if 40 evict nobody.
@@ -52,7 +57,10 @@ INSTANTIATE_TEST_SUITE_P(Kinds, RepeatedFailureTest,
                          testing::Values(PartialFailure::kNetwork, PartialFailure::kDisk));
 
 TEST_P(RepeatedFailureTest, FailureRightAfterAnotherIsRecoveredWithin26SecondsOfTheFirst) {
-  run_failure(2, 13500ms, 135ms);
+  cluster.get_disk().set_disk_lost(true, cluster.get_node(2).host);
+  cluster.run_for(13500ms);
+  cluster.get_disk().set_disk_lost(false, cluster.get_node(2).host);
+  cluster.run_for(135ms);
   set_failed(3, true);
   cluster.run_for(6500ms);
   EXPECT_TRUE(has_all_members());
@@ -60,19 +68,24 @@ TEST_P(RepeatedFailureTest, FailureRightAfterAnotherIsRecoveredWithin26SecondsOf
 }
 
 TEST_P(RepeatedFailureTest, FailureAfterTimeToDrainHasItsWholeTimeout) {
-  run_failure(2, 13s, 4s);
-  run_failure(3, 13s, 4s);
-  run_failure(4, 13s, 20s);
+  run_failure(2, limit_duration(13s), 4s);
+  run_failure(3, limit_duration(13s), 4s);
+  run_failure(4, limit_duration(13s), 20s);
   EXPECT_TRUE(has_all_members());
 }
 
 TEST_P(RepeatedFailureTest, NodeThatFailsFor10OfEvery10Point3SecondsIsEvicted) {
-  EXPECT_THAT(count_failures_until_eviction(3, 10s, 300ms), testing::AnyOf(2, 3));
+  const int count = count_failures_until_eviction(3, 10s, 300ms);
+  EXPECT_TRUE(GetParam() == PartialFailure::kNetwork ? count == 1 : count == 2 || count == 3)
+      << count;
   EXPECT_TRUE(cluster.wait_for_members({0, 1, 2, 4}, 5s));
 }
 
 TEST_P(RepeatedFailureTest, NodeThatFailsMostOfTheTimeIsEvictedDespiteLongGaps) {
-  EXPECT_THAT(count_failures_until_eviction(3, 10s, 4s), testing::AnyOf(4, 5, 6));
+  const Duration duration = limit_duration(10s);
+  const int count = count_failures_until_eviction(3, duration, duration * 2 / 5);
+  const int min_count = GetParam() == PartialFailure::kNetwork ? 9 : 4;
+  EXPECT_THAT(count, testing::AnyOf(min_count, min_count + 1, min_count + 2));
   EXPECT_TRUE(cluster.wait_for_members({0, 1, 2, 4}, 5s));
 }
 
@@ -82,7 +95,7 @@ TEST_P(RepeatedFailureTest, NodeWithFrequentShortFailuresIsEvicted) {
 }
 
 TEST_P(RepeatedFailureTest, NodeThatWorksMostOfTheTimeStays) {
-  EXPECT_EQ(count_failures_until_eviction(3, 10s, 13s), 0);
+  EXPECT_EQ(count_failures_until_eviction(3, limit_duration(10s), limit_duration(10s) + 3s), 0);
 }
 
 TEST_P(RepeatedFailureTest, FailuresBelowTheNoiseThresholdDoNotAddUp) {
@@ -106,7 +119,7 @@ TEST(PartialRecoveryTest, LastFailedLinkEvictsTheEndThatWasJustIsolated) {
   TestCluster cluster({.node_count = 5});
   ASSERT_OK(cluster.join_all());
   cluster.set_isolated(0, true);
-  cluster.run_for(14s);
+  cluster.run_for(6s);
   cluster.set_isolated(0, false);
   cluster.set_link_blocked(0, 4, true);
   EXPECT_TRUE(cluster.wait_for_members({1, 2, 3, 4}, 15s));

@@ -35,7 +35,7 @@ class RepeatingDevice final : public ForwardingDevice {
   bool has_written_ = false;
 };
 
-Task<Result<>> observe_writer(MembershipContext& context) {
+Task<Result<>> observe_writer(MembershipContext& context, bool refuses_connections) {
   const Timeouts timeouts;
   HeartbeatWriter writer(context, timeouts,
                          {.describe_member = [] { return Heartbeat{.id = kWriterId}; },
@@ -46,7 +46,11 @@ Task<Result<>> observe_writer(MembershipContext& context) {
     co_await sleep_randomly(context.environment, index % 8 == 0 ? 4s : 1s);
     const TimePoint lease_expiry = writer.get_lease_expiry();
     CO_TRY(co_await context.monitor.read_heartbeats({kWriterId}));
-    if (lease_expiry > context.monitor.get_last_renewal_bound(kWriterId) + timeouts.lease) {
+    context.monitor.set_refusal(kWriterId, refuses_connections);
+    // Both use one clock, so the bound must hold without its margin.
+    const Duration margin =
+        (refuses_connections ? get_read_back_lease(timeouts.lease) : timeouts.lease) / 8;
+    if (lease_expiry > context.monitor.get_lease_bound(kWriterId, timeouts.lease) - margin) {
       co_return make_error(EINVAL, "read {} has missed a renewal of the lease", index);
     }
   }
@@ -55,11 +59,11 @@ Task<Result<>> observe_writer(MembershipContext& context) {
 
 TEST(RepeatedHeartbeatTest, HidesNoRenewalFromAnObserver) {
   const ProbeCounter probes;
-  for (uint64_t seed = 1; seed <= 50; ++seed) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
     TestCluster cluster({.seed = seed});
     RepeatingDevice disk(cluster.get_tool_environment(), cluster.get_tool_disk());
     MembershipContext context = cluster.create_tool_context(disk);
-    ASSERT_OK(cluster.run_tool(observe_writer(context)));
+    ASSERT_OK(cluster.run_tool(observe_writer(context, /*refuses_connections=*/seed > 50)));
   }
   EXPECT_GT(probes.get_count("membership.overtaking_renewal"), 100);
 }

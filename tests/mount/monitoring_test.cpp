@@ -124,7 +124,7 @@ TEST_F(MonitoringTest, ReportsCountersAndDeadDaemon) {
   EXPECT_EQ(Json::parse(run_on_node(1, "top --count 1 --interval 100ms --json")).at("nodes").size(),
             3);
 
-  // A peer that is cut off stays a member for 15 s.
+  // A peer that is cut off stays a member for 7 s.
   ASSERT_TRUE(apply_node_action(2, "isolate"));
   EXPECT_THAT(run_on_node(1, "orphans"), HasSubstr("No answer from node " + get_node_id(2).dump()));
   ASSERT_TRUE(apply_node_action(2, "reconnect"));

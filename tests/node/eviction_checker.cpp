@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kMaxDetectionLag = 1500ms;
 // The limits of "Repeated failures" in docs/membership.md.
 constexpr Duration kMinCountedFailure = 2500ms;
+constexpr Duration kLinkTimeout = 7s;
 constexpr Duration kMaxOutageGap = 2500ms;
 constexpr Duration kMaxOutage = 20s;
 constexpr Duration kMinFailureInOutage = 7500ms;
@@ -28,6 +29,7 @@ std::optional<Duration> get_eviction_timeout(Fault fault) {
     case Fault::kIsolateNode:
     case Fault::kPartition:
     case Fault::kOneWayPartition:
+      return kLinkTimeout;
     case Fault::kPauseDiskOfNode:
     case Fault::kLoseDiskOfNode:
     case Fault::kHoldWrite:

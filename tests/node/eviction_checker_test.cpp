@@ -22,6 +22,16 @@ class EvictionCheckerTest : public testing::Test {
     ASSERT_FALSE(allows_eviction(fault, node_index, 12s));
   }
 
+  // Returns the number of isolations below the link timeout after which the checker allows an
+  // eviction. They alternate between two nodes.
+  int count_isolations(int max_count) {
+    int count = 1;
+    while (!allows_eviction(Fault::kIsolateNode, 1 + (count % 2), 5s) && count < max_count) {
+      ++count;
+    }
+    return count;
+  }
+
   SimulatedCluster cluster_{{.node_count = 3}};
   EvictionChecker checker_{cluster_};
 };
@@ -36,8 +46,7 @@ TEST_F(EvictionCheckerTest, AddsUpFailuresOfOneHeartbeat) {
 }
 
 TEST_F(EvictionCheckerTest, AddsUpFailuresOfOneLinkFromBothEnds) {
-  record_two_failures(Fault::kIsolateNode, 1);
-  EXPECT_TRUE(allows_eviction(Fault::kIsolateNode, 2, 12s));
+  EXPECT_EQ(count_isolations(100), 9);
 }
 
 TEST_F(EvictionCheckerTest, KeepsTheHeartbeatsOfTwoNodesApart) {
@@ -46,7 +55,7 @@ TEST_F(EvictionCheckerTest, KeepsTheHeartbeatsOfTwoNodesApart) {
 }
 
 TEST_F(EvictionCheckerTest, KeepsLinksAndHeartbeatsApart) {
-  record_two_failures(Fault::kIsolateNode, 1);
+  ASSERT_EQ(count_isolations(8), 8);
   EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 1, 12s));
 }
 
@@ -57,7 +66,7 @@ TEST_F(EvictionCheckerTest, RecoveryShortensTheTimeoutOnlyWithinItsOutage) {
   cluster_.advance_clock(30s);
   EXPECT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 1, 4s));
 
-  ASSERT_FALSE(allows_eviction(Fault::kIsolateNode, 0, 13s));
+  ASSERT_FALSE(allows_eviction(Fault::kLoseDiskOfNode, 0, 13s));
   cluster_.get_node(1).kill();
   cluster_.advance_clock(4s);
   checker_.record_members();

@@ -118,13 +118,12 @@ void expect_bounded_stall(const std::vector<Step>& steps) {
   EXPECT_LE(stall / 1ms, kMaxStall / 1ms);
 }
 
-// The recovery of the first failure ends after about 16 s for the disk, and 19 s for the network.
+// The recovery of the first failure ends after about 16 s for the disk, and 11 s for the network.
 std::vector<Duration> list_offsets(NodeFailure first) {
-  std::vector<Duration> offsets{0s, 2s, 7s, 12s, 14s, 14900ms, 15400ms, 16s};
   if (first == NodeFailure::kNetwork) {
-    offsets.insert(offsets.end(), {17s, 18s, 19s});
+    return {0s, 2s, 4s, 6s, 6900ms, 7400ms, 8s, 9s, 10s, 11s, 12s};
   }
-  return offsets;
+  return {0s, 2s, 7s, 12s, 14s, 14900ms, 15400ms, 16s};
 }
 
 class TwoFailuresTest : public testing::TestWithParam<std::tuple<NodeFailure, NodeFailure>> {
@@ -180,13 +179,39 @@ TEST(DiskStallTest, ReadReturnsItsDataRightAfterAPauseOfTheWholeDisk) {
   EXPECT_LE((cluster.get_simulator().get_elapsed_time() - end_time) / 1ms, 1000);
 }
 
+TEST(IsolationTest, StallsTheOtherNodesForAtMost11Seconds) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const Role role = seed % 2 == 0 ? Role::kMember : Role::kCoordinator;
+    const Duration stall = FailureScenario(seed).measure_stall({{0s, role, NodeFailure::kNetwork}});
+    EXPECT_LE(stall / 1ms, 11'000) << "seed " << seed;
+  }
+}
+
+// The pause holds the last heartbeats of the victim, which then complete long after their issue.
+TEST(DiskStallTest, KillDuringAPauseOfTheWholeDiskAddsNoLease) {
+  for (uint64_t seed = 1; seed <= 27; ++seed) {
+    SimulatedCluster cluster({.node_count = 4, .seed = seed});
+    ASSERT_OK(cluster.start_all_nodes());
+    SimulatedNode& victim = cluster.get_node(seed % 2);  // Node 0 coordinates.
+    ASSERT_OK(victim.write_file("/file", "data"));
+    cluster.advance_clock(1s + seed * 19ms);
+    const Duration end_time = cluster.get_simulator().get_elapsed_time() + 28s;
+    cluster.get_disk().pause_commands(28s);
+    cluster.advance_clock(seed * 1s);
+    victim.kill();
+    EXPECT_EQ(cluster.get_node(2).read_file("/file"), "data");
+    EXPECT_LE((cluster.get_simulator().get_elapsed_time() - end_time) / 1ms, 1500) << seed;
+  }
+}
+
 TEST(CoordinatorChangeTest, DoesNotRestartTheTimeoutOfAMember) {
   for (const NodeFailure first : {NodeFailure::kDisk, NodeFailure::kNetwork}) {
     for (const std::optional<NodeFailure> change : {std::optional(NodeFailure::kStop), {}}) {
+      const Duration time = first == NodeFailure::kDisk ? 14s : 6s;
       const Duration stall =
           FailureScenario(/*seed=*/1)
-              .measure_stall({{0s, Role::kMember, first}, {14s, Role::kCoordinator, change}});
-      EXPECT_LE(stall / 1ms, 21'000);
+              .measure_stall({{0s, Role::kMember, first}, {time, Role::kCoordinator, change}});
+      EXPECT_LE(stall / 1ms, (time + 7s) / 1ms);
     }
   }
 }

@@ -97,11 +97,11 @@ void NameInvalidator::release_excess_inodes(size_t max_scan_length) {
     eviction_cursor_ = (eviction_cursor_ + 1) % table_.get_id_limit();
     KernelInode& inode = table_.get_inode(eviction_cursor_);
     // Directories that are in use must not displace all files.
-    const bool is_evictable =
-        inode.is_directory ? eviction_cursor_ != FUSE_ROOT_ID
-                           : table_.get_non_directory_count() > inode_limit_ / 4;
-    if (!std::exchange(inode.is_recently_used, false) && is_evictable &&
-        inode.open_count == 0 && inode.lookup_count > 0) {
+    const bool is_evictable = inode.is_directory
+                                  ? eviction_cursor_ != FUSE_ROOT_ID
+                                  : table_.get_non_directory_count() > inode_limit_ / 4;
+    if (!std::exchange(inode.is_recently_used, false) && is_evictable && inode.open_count == 0 &&
+        inode.lookup_count > 0) {
       evicted_inodes_.push_back(eviction_cursor_);
     }
   }
@@ -116,7 +116,8 @@ Task<> NameInvalidator::prune_evicted_inodes() {
     co_await sleep_for(loop_, kBatchDelay);
     const auto count = std::ssize(evicted_inodes_);
     const bool is_selective =
-        co_await call_on_worker(workers_, [channel = channel_, inodes = evicted_inodes_, prunes_all = check_directory_excess(),
+        co_await call_on_worker(workers_, [channel = channel_, inodes = evicted_inodes_,
+                                           prunes_all = check_directory_excess(),
                                            device_number = worker_.get_device_number()] {
           if ((!prunes_all && channel.prune_inodes(inodes)) || !channel.is_connected()) {
             return true;
