@@ -45,20 +45,32 @@ Other arrays keep PREEMPT AND ABORT, which can end a write however late it would
 
 | Option | Assessment |
 |---|---|
-| Fail the write | A failed metadata write ends the membership, and the replay then needs the same spare space. `ENOSPC` for an hour would be false, since `statfs` shows the blocks as free |
-| Wait for the expiry | An outage of up to an hour |
-| **End the oldest quarantines early, but none before 5 s** | Chosen. A longer minimum would add to the 28 s that two overlapping failures can take |
+| End the oldest quarantines early, but none before 5 s | The first design. Simulator seed 5170 lost a name to a write that was 47 s late, so the stated hour was not true |
+| Detect the late write by a writer stamp in each sector | The envelope has no room, and the change would still be lost |
+| Use free data blocks as spare space | A replay cannot allocate: the failed node may hold the group locks |
+| **Never end one early, and make the shortage rare** | Chosen. Blocks give `ENOSPC`; a replay without spare space waits, and its calls give `EIO`. An operator can end both |
 
-The random simulation and a chaos run corrected four first guesses:
+Any list in a view is finite, so some load exhausts it. Three changes move that point. `mkfs` adds a spare region, since one log of 4 KiB sectors could name more than
+the 3 MiB of a volume of 1 GiB. Redirections get five eighths of the view instead of a quarter. Close sectors share an entry.
+
+Without the early release, four things that it had hidden became faults:
+
+| Fault | Fix |
+|---|---|
+| Claims took withheld blocks into a pool. The next failure withheld them again, so hourly failures would never free them | Claims skip them, and pools return them at once |
+| Growth could leave a reserve of only withheld blocks, and then no file could be removed | Near its reserve, a group counts its free withheld blocks |
+| The space of a removed file stayed in the pool of an idle node, and was withheld with it (`enospc_before_adoption`) | On a full volume, an idle node returns its pool |
+| Concurrent overwrites could have the whole reserve in their pools when the nodes failed | Only the holder of the space lock in EX takes the last 24 blocks of a group, and no more than it lacks |
+
+The random simulation and a chaos run corrected these guesses of the first design:
 
 | Guess | Failure | Now |
 |---|---|---|
-| The 5 s of withheld blocks count from the replay | A crash and a partition stalled an append on a full volume for 30.002 s | They count from the eviction |
 | 4,096 withheld ranges suffice | In a chaos run, each failure added 150 fragments, and quarantines ended after 78 s on a volume of 200 TB | Gaps of up to 1 MiB are withheld first |
 | A cold start has no members to wait for | Its replays run in parallel. One wrote a slot header while it was copied for another, and that write was lost | A move also waits for the commands of the cold start |
-| One cutoff ends all old entries | The log of a directory split named 3.8 MiB of 4 KiB sectors, more than the spare space of a 1 GiB volume. That also released the withheld blocks, and a late write hit a file | Each capacity releases only the entries that use it |
 
 ## Preallocated blocks
 
 A write to an unwritten extent went in place, where no replay could know of it. Logging its range first costs a round trip, and the next writer still
 could not use those blocks. So such a write now takes blocks of the pool and frees the preallocated ones, unless the volume is nearly full.
+There it pays that round trip, and a write to withheld blocks takes new ones from the reserve.

@@ -33,14 +33,14 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Damage and repair
 
-- A lost write of a slot table lets new files overwrite old ones, and the repair does not name them (`RandomDamageTest`, seed 5). One of an inode or a bucket can go unnoticed,
-  as can those of a bitmap, its header and that copy together. The test of single sectors injects neither stale nor unreadable ones.
-- A converted group whose last record is in use has no copy of its header. A device without a WWID has only the earlier checks for copies.
+- A lost write of an inode or a bucket is noticed only while a lock value has its version, and not by a range read. These go unnoticed too: one of a record of pending names,
+  those of a slot header and its table together, and those of a bitmap, its header and that copy together. The test of single sectors injects neither stale nor unreadable ones.
+- A converted group whose last record is in use has no copy of its header.
 - `replace_sector()` bypasses the log, so its late copy can empty the system files or disable a group until a repair. An offline rebuild erases the damage list.
 - The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
-- Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data). Replay drops those entries, and only logs their inodes.
+- Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data) unless an `fsync` followed. That of a directory covers only the bucket blocks of its own node. Replay drops those entries, and only logs their inodes.
 - In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
 - In format 2 that remains for a sector that leads to pending names and is damaged between the replay and the adoption. A table sector without a copy in the log leaks
@@ -49,7 +49,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
 - In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
-- A lost write of an inode or a bucket record can go undetected. [Some data has no checksums](../docs/scrub.md#limits).
+- [Some data has no checksums](../docs/scrub.md#limits).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair. That one turns a damaged extent node into zeros, and names the file.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - Only a scrub lists a file with an unreadable sector. The test with one damaged sector injects no such sector, so one outside the files may need an outage.
@@ -77,11 +77,10 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
-- On a volume of 1 GiB with 4 KiB sectors, one large replay can take over half of the spare space, which ends all older redirections. In 1 of about 2,100 simulated runs, a name was lost
   after such an early end and a late write; the cause was not traced further. Releasing the largest redirections first would keep the small ones.
-- On a nearly full volume, a write waits up to 5 s for withheld blocks. In 1 of those runs, one stalled for 30.4 s across an eviction, and then gave `ENOSPC`.
-- A replay waits for every member, and 5 s longer if the spare space is exhausted, which can take two overlapping failures past 30 s.
-- [Late writes](late-writes.md) are tolerated for only 5 s on a full volume or with little spare space, and not at all for metadata on format 1. These are not covered: a failover in under
+- For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
+- A replay waits for every member, and for up to an hour if the spare space is exhausted. The logs of failed nodes that name some 9,000 scattered sectors suffice, or 3 MiB of sectors on a small, converted volume.
+- [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
   100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth and the
   replacement of a damaged unused record make; late writes to both copies of a view, a superblock or a live log entry; and a repeated heartbeat that hides a renewal in the second before a fencing.
 - A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused. On iSCSI, no node joins beyond about 800 registrations.

@@ -30,7 +30,17 @@ only at opening and closing. A generation decides between the two, so a lost wri
 | Hashes and a parity block | Rejected by calculation: it about quadruples a small entry, and with it the checkpoints |
 | **Hashes and a parity sector** | Chosen |
 
-Two damaged sectors in the blocks of a crashed node's last entries still look torn, unless they are medium errors.
+Damage to two sectors of the last entries looks torn: a block that was never written and one that was overwritten are both arbitrary bytes.
+Only a later write can tell them apart.
+
+| Option | Outcome |
+|---|---|
+| List the files of dropped entries as damaged | Rejected: most crashes of a busy node tear an entry, so nearly every report would be false |
+| Apply the entry, and let reads fail | Rejected: a crash would destroy the data that an interrupted overwrite replaces |
+| Confirm each commit | Rejected: the second round trip |
+| **`fsync` writes one sector of the last entry home** | Chosen. Replay already takes that as proof. If another node has the change only in its log, `fsync` takes the lock in EX |
+
+A write without `fsync` is proven by the next entry or within 1 s by the checkpoint. Until then, replay drops it with a warning that names the inode.
 
 An entry whose home is damaged counts as durable, since its blocks may have been reused. That is limited to homes in allocation groups: every entry
 updates the slot header, whose damage would otherwise turn a torn overwrite into `EIO`.
@@ -45,6 +55,9 @@ updates the slot header, whose damage would otherwise turn a torn overwrite into
 | **Keep copies in the ring** | Chosen. Only the open log changes its slot, so its last copy is current. Unchanged sectors are repeated after each third of the ring, in an entry that is written anyway |
 
 The repeated sectors are a list of their own: as updates, their homes would falsely prove the entry durable.
+
+A lost write of a table sector in a closed slot listed used blocks as free. The header now has the sum of a hash of each entry, which changes with
+no further read. It cannot tell which sector is stale, so a mismatch leaks all unused units of the table. A sum per sector does not fit the header.
 
 ## A restored disk
 

@@ -80,7 +80,7 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command
       ->add_option("-o,--options", arguments->option_lists,
                    "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, snapshot, "
-                   "adopt_device, max_protocol=MAJOR.MINOR, master=prefer|never, "
+                   "adopt_device, end_quarantine, max_protocol=MAJOR.MINOR, master=prefer|never, "
                    "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
                    "noexec, sync, relatime")
       ->allow_extra_args(false);

@@ -29,6 +29,12 @@ Result<> run_forget(const NodeArguments& arguments) {
   return {};
 }
 
+Result<> run_end_quarantine(const NodeArguments& arguments) {
+  TRY(send_node_command(kEndQuarantineCommand, arguments));
+  fmt::print("ended all quarantines\n");
+  return {};
+}
+
 void add_node_arguments(CLI::App& command, CommandAction& action,
                         Result<> (*run)(const NodeArguments&), const std::string& description) {
   const auto arguments = std::make_shared<NodeArguments>();
@@ -40,7 +46,7 @@ void add_node_arguments(CLI::App& command, CommandAction& action,
 }  // namespace
 
 void add_node_command(CLI::App& app, CommandAction& action) {
-  CLI::App* parent = app.add_subcommand("node", "Evict a member, or forget an absent node");
+  CLI::App* parent = app.add_subcommand("node", "Evict a member, or clean up after a failed node");
   parent->require_subcommand(1);
 
   CLI::App* evict = parent->add_subcommand("evict", "Fence a member and recover its log and locks");
@@ -53,6 +59,16 @@ void add_node_command(CLI::App& app, CommandAction& action) {
       parent->add_subcommand("forget", "Stop an absent node from blocking a version change");
   add_node_arguments(*forget, action, run_forget, "A name from `rollfs upgrade status`");
   forget->footer("Example:\n  rollfs node forget /mnt/farm render17:/mnt/farm");
+
+  CLI::App* end = parent->add_subcommand(
+      "end-quarantine", "Reuse the space that the writes of failed nodes may still hit");
+  const auto arguments = std::make_shared<NodeArguments>();
+  end->add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
+  bind_action(*end, action, run_end_quarantine, arguments);
+  end->footer(
+      "A quarantine ends by itself after one hour. End it sooner only if the array holds no\n"
+      "command of a failed node or path, since such a command would overwrite newer data.\n\n"
+      "Example:\n  rollfs node end-quarantine /mnt/farm");
 }
 
 }  // namespace rollfs

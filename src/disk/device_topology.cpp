@@ -115,6 +115,19 @@ std::unique_ptr<ReservationPort> create_path_port(const DevicePath& path) {
   return create_scsi_port(transport, std::bind_front(read_initiator_name, path.name));
 }
 
+std::string read_wwid(const std::filesystem::path& directory) {
+  std::string wwid;
+  for (const char* name : {"wwid", "device/wwid"}) {  // NVMe, SCSI
+    std::getline(std::ifstream(directory / name), wwid);
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end;
+       wwid.empty() && entry != end; entry.increment(error)) {
+    wwid = read_wwid(entry->path());
+  }
+  return wwid;
+}
+
 }  // namespace
 
 std::filesystem::path get_sysfs_directory(dev_t device_number) {
@@ -160,18 +173,14 @@ PathErrors read_path_errors(const std::filesystem::path& directory) {
 }
 
 uint64_t read_device_identity(const std::filesystem::path& directory) {
-  uint64_t identity = 0;
-  for (const char* name : {"wwid", "device/wwid"}) {  // NVMe, SCSI
-    std::string wwid;
-    std::getline(std::ifstream(directory / name), wwid);
-    for (const char character : wwid) {
-      identity = mix_bits(identity + static_cast<uint8_t>(character));
-    }
+  std::string name = read_wwid(directory);
+  if (name.empty()) {
+    name = read_attribute("/proc/sys/kernel/random/boot_id") + directory.string() +
+           read_attribute(directory / "diskseq");
   }
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory / "slaves", error), end;
-       identity == 0 && entry != end; entry.increment(error)) {
-    identity = read_device_identity(entry->path());
+  uint64_t identity = 0;
+  for (const char character : name) {
+    identity = mix_bits(identity + static_cast<uint8_t>(character));
   }
   return identity;
 }

@@ -31,7 +31,8 @@ Result<std::vector<DevicePath>> list_device_paths(const std::filesystem::path& d
 // Reads the error counters of the device of `directory` or, for dm-multipath, of its paths.
 PathErrors read_path_errors(const std::filesystem::path& directory);
 
-// See BlockDevice::get_identity(). A multipath map has the identity of its paths.
+// See BlockDevice::get_identity(). A multipath map has the identity of its paths. A device without
+// a WWID has another one on each host and after each attachment, since it could be a copy.
 uint64_t read_device_identity(const std::filesystem::path& directory);
 
 // True if the identifier of the device, or of one of its paths, has the default prefix of LIO.

@@ -11,8 +11,6 @@ namespace rollfs {
 
 // A late write is harmless for this long.
 inline constexpr std::chrono::seconds kQuarantineDuration = 1h;
-// The same, while the volume has no other free block, or little spare space.
-inline constexpr std::chrono::seconds kMinQuarantineDuration = 5s;
 inline constexpr uint64_t kMaxRedirectionSize = 64 * kKiB;
 
 // In bytes, and aligned to sectors.
@@ -52,6 +50,8 @@ struct Quarantine {
   // Each is sorted and disjoint.
   std::vector<WithheldRange> withheld_ranges;
   std::vector<Redirection> redirections;
+  bool is_exhausted =
+      false;  // A replay or a repeated write waits, because it cannot be redirected.
 
   bool operator==(const Quarantine&) const = default;
 

@@ -1,5 +1,7 @@
 #include "format/slot.h"
 
+#include "base/hash.h"
+
 namespace rollfs {
 namespace {
 
@@ -24,6 +26,7 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
     case SlotEntryKind::kEmpty:
       return true;
     case SlotEntryKind::kFreeBlocks:
+    case SlotEntryKind::kWriteTarget:
       return superblock.is_valid_block_range(entry.number, entry.detail);
     case SlotEntryKind::kFreeRecord:
     case SlotEntryKind::kOrphan:
@@ -42,8 +45,12 @@ Bytes encode_slot_header(const SlotHeader& header) {
   append_packed(payload, DiskSlotHeader{header.used_block_count, header.used_record_count,
                                         header.cached_block_count, header.entry_count,
                                         header.initialized_sector_count});
-  if (header.pending_name_incarnation != 0) {  // Release 1.1 accepts no further field.
+  // Earlier releases accept no further field.
+  if (header.pending_name_incarnation != 0 || header.table_checksum != 0) {
     append_packed(payload, Le64(header.pending_name_incarnation));
+  }
+  if (header.table_checksum != 0) {
+    append_packed(payload, Le64(header.table_checksum));
   }
   return payload;
 }
@@ -53,6 +60,7 @@ Result<SlotHeader> decode_slot_header(const Metadata& metadata, const Superblock
   ByteReader reader(metadata.payload);
   const auto encoded = reader.read<DiskSlotHeader>();
   const uint64_t pending_name_incarnation = reader.is_complete() ? 0 : reader.read<Le64>().value();
+  const uint64_t table_checksum = reader.is_complete() ? 0 : reader.read<Le64>().value();
   if (!reader.is_complete()) {
     return make_error(kErrorCorrupt, "slot header has {} bytes", metadata.payload.size());
   }
@@ -60,9 +68,39 @@ Result<SlotHeader> decode_slot_header(const Metadata& metadata, const Superblock
     return make_error(kErrorCorrupt, "slot header claims {} table sectors",
                       encoded.initialized_sector_count.value());
   }
-  return SlotHeader{encoded.used_block_count,         encoded.used_record_count,
-                    encoded.cached_block_count,       encoded.entry_count,
-                    encoded.initialized_sector_count, pending_name_incarnation};
+  return SlotHeader{encoded.used_block_count,
+                    encoded.used_record_count,
+                    encoded.cached_block_count,
+                    encoded.entry_count,
+                    encoded.initialized_sector_count,
+                    pending_name_incarnation,
+                    table_checksum};
+}
+
+uint64_t compute_entry_hash(const SlotEntry& entry) {
+  if (entry.kind == SlotEntryKind::kEmpty) {
+    return 0;
+  }
+  const uint64_t kind_and_detail = (static_cast<uint64_t>(entry.kind) << 32U) | entry.detail;
+  return mix_bits(mix_bits(kind_and_detail) + entry.number);
+}
+
+void TableSummary::add_entry(const SlotEntry& entry) {
+  entry_count += entry.kind == SlotEntryKind::kEmpty ? 0 : 1;
+  checksum += compute_entry_hash(entry);
+}
+
+Result<> TableSummary::check_header(const SlotHeader& header) const {
+  if (entry_count != header.entry_count) {
+    return make_error(kErrorCorrupt, "the table has {} entries, but the header counts {}",
+                      entry_count, header.entry_count);
+  }
+  if (header.table_checksum != 0 && checksum != header.table_checksum) {
+    return make_error(kErrorCorrupt,
+                      "the table has the checksum {:#x}, but the header states {:#x}", checksum,
+                      header.table_checksum);
+  }
+  return {};
 }
 
 size_t get_entries_per_slot_sector(const Superblock& superblock) {

@@ -18,6 +18,9 @@ struct SlotHeader {
   uint32_t initialized_sector_count = 0;  // Later sectors of the table are unwritten.
   // Of the member that has the kPendingNames entries of the table, or 0 if there are none.
   uint64_t pending_name_incarnation = 0;
+  // The sum of compute_entry_hash() over the table, which exposes a lost write of either. It is 0
+  // in format 1, and until the first change after a conversion.
+  uint64_t table_checksum = 0;
 
   bool operator==(const SlotHeader&) const = default;
 };
@@ -34,6 +37,9 @@ enum class SlotEntryKind : uint8_t {
                     // past its end. The entry does not own it.
   kExtension = 5,   // Record `number` is a further sector of the table.
   kPendingNames = 6,  // Record `number` lists names that are not in their buckets yet.
+  // The member may be writing in place to `detail` unwritten blocks of a file, from block `number`.
+  // The entry does not own them.
+  kWriteTarget = 7,
 };
 
 struct SlotEntry {
@@ -42,6 +48,19 @@ struct SlotEntry {
   uint32_t detail = 0;
 
   bool operator==(const SlotEntry&) const = default;
+};
+
+// Returns 0 for kEmpty.
+uint64_t compute_entry_hash(const SlotEntry& entry);
+
+// What a header states about its table, computed from the entries.
+struct TableSummary {
+  uint32_t entry_count = 0;
+  uint64_t checksum = 0;
+
+  void add_entry(const SlotEntry& entry);
+  // Fails with kErrorCorrupt if `header` describes other entries.
+  [[nodiscard]] Result<> check_header(const SlotHeader& header) const;
 };
 
 size_t get_entries_per_slot_sector(const Superblock& superblock);

@@ -16,6 +16,7 @@ constexpr uint64_t kMaxVolumeSize = 4096 * kTiB;
 // Groups keep their size, and a node reads every header before it reports ENOSPC.
 constexpr uint64_t kMaxGrownGroupCount = uint64_t{1} << 18;
 constexpr uint64_t kMaxSlotAreaSize = 4 * kMiB;
+constexpr uint64_t kMaxSpareSize = 256 * kMiB;
 constexpr uint64_t kFeatureAcls = 1;
 constexpr uint64_t kFeatureUnderRepair = 2;
 constexpr uint64_t kFeatureUnwrittenExtents = 4;
@@ -47,7 +48,8 @@ struct DiskSuperblock {
   Le64 blocks_per_group;
   Le64 device_identity;
   std::array<Le64, kSystemInodeCount> system_inodes;
-  std::array<std::byte, 288> reserved;
+  Le64 spare_size;
+  std::array<std::byte, 280> reserved;
   Le64 generation;
 };
 static_assert(sizeof(DiskSuperblock) == 512);
@@ -88,7 +90,8 @@ bool has_valid_layout(const Superblock& layout) {
   };
   if (!is_supported_sector_size(layout.sector_size) || layout.volume_size > kMaxVolumeSize ||
       layout.slot_count == 0 || layout.slot_count > kMaxSlotCount || layout.group_count == 0 ||
-      !is_valid_slot_area(layout.log_size) || !is_valid_slot_area(layout.slot_table_size)) {
+      !is_valid_slot_area(layout.log_size) || !is_valid_slot_area(layout.slot_table_size) ||
+      layout.spare_size > kMaxSpareSize || layout.spare_size % kMiB != 0) {
     return false;
   }
   const uint64_t max_group_size = layout.volume_size / layout.group_count;
@@ -126,7 +129,7 @@ uint64_t Superblock::get_slot_table_offset(SlotIndex slot) const {
 }
 
 uint64_t Superblock::get_group_offset(GroupIndex group) const {
-  return get_log_offset(slot_count) + group * get_group_size(*this);
+  return get_spare_offset() + spare_size + group * get_group_size(*this);
 }
 
 uint64_t Superblock::get_bitmap_offset(GroupIndex group, UnitKind kind,
@@ -188,7 +191,7 @@ bool Superblock::is_valid_block_range(BlockNumber first, uint64_t count) const {
   return first >= group_first && count > 0 && count <= group_first + blocks_per_group - first;
 }
 
-Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
+Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size, bool has_format_2) {
   if (!is_supported_sector_size(sector_size)) {
     return make_error(EINVAL, "the sector size is {} bytes; rollfs supports 512 and 4096",
                       sector_size);
@@ -207,12 +210,16 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size) {
       .slot_table_size = is_large ? kMaxSlotAreaSize : kMiB,
       .group_count =
           static_cast<uint32_t>(std::clamp<uint64_t>(volume_size / (256 * kMiB), 4, 4096)),
+      .has_format_2 = has_format_2,
   };
+  if (has_format_2 && volume_size > kMinVolumeSize) {
+    layout.spare_size = std::min(volume_size / 16 / kMiB * kMiB, kMaxSpareSize);
+  }
   while (!layout.get_backup_offset()) {
     --layout.slot_count;
   }
   const uint64_t group_size =
-      (volume_size - layout.get_log_offset(layout.slot_count)) / layout.group_count;
+      (volume_size - layout.get_spare_offset() - layout.spare_size) / layout.group_count;
   layout.records_per_group = count_file_records(layout, group_size);
   // If the inodes can fill half of a slot table, with 16 bytes each, the groups get records for its
   // extensions. A half-full extension has at least 14 orphans.
@@ -272,6 +279,7 @@ Bytes encode_superblock(const Superblock& superblock, uint64_t generation) {
       .records_per_group = superblock.records_per_group,
       .blocks_per_group = superblock.blocks_per_group,
       .device_identity = superblock.device_identity,
+      .spare_size = superblock.spare_size,
       .generation = generation,
   };
   std::ranges::copy(superblock.system_inodes, encoded.system_inodes.begin());
@@ -316,6 +324,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .slot_count = static_cast<SlotIndex>(encoded.slot_count),
       .log_size = encoded.log_size,
       .slot_table_size = encoded.slot_table_size,
+      .spare_size = encoded.spare_size,
       .group_count = static_cast<uint32_t>(encoded.group_count),
       .records_per_group = encoded.records_per_group,
       .blocks_per_group = encoded.blocks_per_group,

@@ -40,6 +40,7 @@ struct Superblock {
   SlotIndex slot_count = 0;
   uint64_t log_size = 0;         // Per slot, including the header block.
   uint64_t slot_table_size = 0;  // Per slot.
+  uint64_t spare_size = 0;       // Of the region for redirections, which only format 2 can have.
   uint32_t group_count = 0;
   uint64_t records_per_group = 0;
   uint64_t blocks_per_group = 0;  // Data blocks only.
@@ -78,6 +79,7 @@ struct Superblock {
   [[nodiscard]] std::optional<uint64_t> get_backup_offset() const;
   [[nodiscard]] uint64_t get_log_offset(SlotIndex slot) const;
   [[nodiscard]] uint64_t get_slot_table_offset(SlotIndex slot) const;
+  [[nodiscard]] uint64_t get_spare_offset() const { return get_log_offset(slot_count); }
   // Also the offset of the group header. Accepts `group_count`, for the end of the last group.
   [[nodiscard]] uint64_t get_group_offset(GroupIndex group) const;
   [[nodiscard]] uint64_t get_bitmap_offset(GroupIndex group, UnitKind kind,
@@ -104,7 +106,8 @@ struct Superblock {
 
 // Returns the layout for a device, with a zero identifier and zero keys. Fails if the device is too
 // small or its sector size is neither 512 nor 4096.
-Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size);
+Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size,
+                               bool has_format_2 = false);
 
 // Returns `superblock` with as many further groups as fit a device of `device_size` bytes.
 Superblock plan_growth(Superblock superblock, uint64_t device_size);

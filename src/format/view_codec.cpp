@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kViewMagic = 0x574549564c4c4f52;  // "ROLLVIEW"
 
 constexpr uint32_t kHasQuarantineFlag = 1;
+constexpr uint32_t kExhaustedQuarantineFlag = 2;
 
 struct PackedRecordHeader {
   Le64 magic;
@@ -274,7 +275,8 @@ Bytes encode_view_delta(const View& base, const View& view) {
   append_packed(output, PackedViewFields{
                             .epoch = view.epoch,
                             .active_version = PackedVersion::pack(view.active_version),
-                            .flags = has_quarantine ? kHasQuarantineFlag : 0,
+                            .flags = (has_quarantine ? kHasQuarantineFlag : 0) |
+                                     (view.quarantine.is_exhausted ? kExhaustedQuarantineFlag : 0),
                             .coordinator = PackedNodeId::pack(view.coordinator),
                             .writer_key = view.writer_key,
                             .used_slot_count = view.used_slot_count,
@@ -308,7 +310,7 @@ Bytes encode_view_delta(const View& base, const View& view) {
 Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_count) {
   ByteReader reader(delta);
   const auto fields = reader.read<PackedViewFields>();
-  if ((fields.flags & ~kHasQuarantineFlag) != 0) {
+  if ((fields.flags & ~(kHasQuarantineFlag | kExhaustedQuarantineFlag)) != 0) {
     return make_error(kErrorCorrupt, "view has unknown flags {:#x}", fields.flags.value());
   }
   View view{.epoch = fields.epoch,
@@ -334,7 +336,8 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
     }
     view.shards[shard.index] = {shard.master, shard.epoch};
   }
-  if (fields.flags == kHasQuarantineFlag) {
+  if ((fields.flags & kHasQuarantineFlag) != 0) {
+    view.quarantine.is_exhausted = (fields.flags & kExhaustedQuarantineFlag) != 0;
     view.quarantine.time = reader.read<Le32>().value() * 1s;
     view.quarantine.withheld_ranges =
         TRY(apply_list_delta(reader, base.quarantine.withheld_ranges, read_withheld_range));

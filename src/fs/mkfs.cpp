@@ -76,8 +76,9 @@ void add_root(std::vector<SectorUpdate>& sectors, const Superblock& superblock, 
 
 }  // namespace
 
-Result<Superblock> plan_volume(uint64_t volume_size, uint32_t sector_size, Random& random) {
-  Superblock superblock = TRY(plan_layout(volume_size, sector_size));
+Result<Superblock> plan_volume(uint64_t volume_size, uint32_t sector_size, bool has_format_2,
+                               Random& random) {
+  Superblock superblock = TRY(plan_layout(volume_size, sector_size, has_format_2));
   superblock.volume_id = random.generate_integer() | 1;
   random.fill_bytes(superblock.secret);
   random.fill_bytes(superblock.name_hash_key);

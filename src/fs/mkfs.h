@@ -8,7 +8,8 @@
 namespace rollfs {
 
 // Returns the layout, identifier and keys of a new volume. Fails if the device is too small.
-Result<Superblock> plan_volume(uint64_t volume_size, uint32_t sector_size, Random& random);
+Result<Superblock> plan_volume(uint64_t volume_size, uint32_t sector_size, bool has_format_2,
+                               Random& random);
 
 // Durably writes the logs, slot headers, allocation groups and root directory. Writes neither the
 // view record nor the superblock, which the caller writes last.

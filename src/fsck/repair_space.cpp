@@ -154,6 +154,9 @@ Task<Result<>> reset_slot(RepairContext& context, SlotIndex slot, SlotHeader hea
     sectors.push_back(
         context.make_update(offset + position, MetadataType::kSlotTable, encode_slot_sector(part)));
     header.entry_count += part.size();
+    for (const SlotEntry& entry : part) {
+      header.table_checksum += superblock.has_format_2 ? compute_entry_hash(entry) : 0;
+    }
     if (std::ranges::count(part, SlotEntryKind::kPendingNames, &SlotEntry::kind) > 0) {
       header.pending_name_incarnation = UINT64_MAX;  // No member has it.
     }

@@ -49,6 +49,7 @@ Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot)
 void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entry) {
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
+    case SlotEntryKind::kWriteTarget:
       break;
     case SlotEntryKind::kFreeBlocks:
       context.claim_units(UnitKind::kBlock, entry.number, entry.detail, Owner::from_slot(slot));
@@ -95,14 +96,14 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
 
   auto sectors = CO_TRY(co_await context.reader.read_sectors(superblock.get_slot_table_offset(slot),
                                                              header.initialized_sector_count));
-  uint64_t entry_count = 0;
+  TableSummary summary;
   std::set<RecordNumber> extensions;
   for (size_t index = 0; index < sectors.size(); ++index) {
     const Metadata sector = CO_TRY(std::move(sectors[index]));
     const std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector, superblock));
     for (const SlotEntry& entry : entries) {
       add_slot_entry(context, slot, entry);
-      entry_count += entry.kind == SlotEntryKind::kEmpty ? 0 : 1;
+      summary.add_entry(entry);
       if (entry.kind == SlotEntryKind::kExtension && extensions.insert(entry.number).second) {
         sectors.push_back(co_await context.reader.read_record(entry.number));
       } else if (entry.kind == SlotEntryKind::kPendingNames) {
@@ -110,9 +111,8 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
       }
     }
   }
-  if (entry_count != header.entry_count) {
-    context.add_problem("slot {}: the table has {} entries, but the header counts {}", slot,
-                        entry_count, header.entry_count);
+  if (const Result<> result = summary.check_header(header); !result) {
+    context.add_problem("slot {}: {}", slot, result.error().message);
   }
   co_return {};
 }

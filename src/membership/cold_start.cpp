@@ -31,6 +31,7 @@ class VolumeRecovery {
   Task<Result<View>> run() {
     count_probe("membership.cold_start_recovery");
     log_info("cold start: recovering {} slots", view_.members.size() + view_.recoveries.size());
+    view_.quarantine.is_exhausted = false;
     std::optional<Result<>> result;
     TaskScope scope(context_.loop);
     // A non-member has no heartbeat sector, so it shows that it is alive by committing views.
@@ -39,6 +40,13 @@ class VolumeRecovery {
     for (bool is_last = false; !is_last;) {
       is_last = result.has_value();
       CO_TRY(co_await commit_next_view());
+      if (view_.quarantine.is_exhausted && !context_.options.is_rejoining &&
+          !context_.options.ends_quarantine) {
+        co_return make_error(
+            ENOSPC,
+            "the spare space cannot protect this recovery from late writes; once the array holds "
+            "no command of the failed nodes, mount with `-o end_quarantine`");
+      }
       if (!result && scope.get_task_count() == 0) {
         scope.spawn(store_result(recover_slots(view_.recoveries), result, progress_));
       }
@@ -62,6 +70,7 @@ class VolumeRecovery {
     }
     CO_TRY(co_await commit_view(context_, view_, next, deadline_));
     view_ = std::move(next);
+    commit_time_ = context_.loop.get_time();
     context_.volume_disk.set_redirections(view_.quarantine.redirections);
     if (has_change) {
       pending_change_ = nullptr;
@@ -90,7 +99,6 @@ class VolumeRecovery {
     // Fencing all before replaying any also stops the earlier replayers.
     CO_TRY(co_await retry_operation(
         loop, [&] { return preempt_unlisted_keys(context_, {}, recoveries); }, deadline_));
-    const TimePoint fencing_time = loop.get_time();
     CO_TRY(co_await retry_operation(
         loop,
         [&] {
@@ -98,13 +106,16 @@ class VolumeRecovery {
         },
         deadline_));
 
-    QuarantineKeeper keeper(loop, context_.disk, context_.superblock,
-                            {.get_view = [this]() -> const View& { return view_; },
-                             .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
-                             .wait_for_members = [this] { return wait_for_own_commands(); },
-                             .is_disk_working = [] { return false; }});
+    QuarantineKeeper keeper(
+        loop, context_.disk, context_.superblock,
+        {.get_view = [this]() -> const View& { return view_; },
+         .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
+         .wait_for_members = [this] { return wait_for_own_commands(); },
+         .is_disk_working =
+             [this] { return context_.loop.get_time() < commit_time_ + view_.timeouts.lease; }});
     context_.request_quarantine = [&](QuarantineRequest request) {
-      return keeper.execute_request(std::move(request), fencing_time);
+      request.ends_all = context_.options.ends_quarantine;
+      return keeper.execute_request(std::move(request));
     };
     const ScopeExit detach_keeper([this] { context_.request_quarantine = nullptr; });
     std::vector<Task<Result<>>> replays;
@@ -120,6 +131,7 @@ class VolumeRecovery {
   MembershipContext& context_;
   View view_;
   TimePoint deadline_;
+  TimePoint commit_time_;
   std::function<void(View&)> pending_change_;  // Of the QuarantineKeeper.
   WaitQueue progress_;
   WaitQueue change_committed_;

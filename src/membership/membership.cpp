@@ -288,6 +288,11 @@ Task<> Membership::quarantine_ranges(std::vector<DiskRange> ranges) {
   return incarnation_->get_context().quarantine_ranges(std::move(ranges));
 }
 
+Task<Result<>> Membership::end_quarantine() {
+  co_await incarnation_->get_context().request_quarantine({.ends_all = true});
+  co_return {};
+}
+
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }
 
 void Membership::save_state(SnapshotWriter& writer) const { incarnation_->save_state(writer); }

@@ -26,7 +26,8 @@ struct MembershipOptions {
   // The key of the previous incarnation of this node, which has stopped, or 0. The coordinator
   // evicts it without waiting for a timeout.
   ReservationKey previous_key = 0;
-  bool is_rejoining = false;  // The mount has been served before, also by a crashed daemon.
+  bool is_rejoining = false;     // The mount has been served before, also by a crashed daemon.
+  bool ends_quarantine = false;  // A cold start sets QuarantineRequest::ends_all.
   Duration join_timeout = 120s;
 };
 
@@ -89,6 +90,8 @@ class Membership {
   // Returns once a late write to `ranges` is harmless, as far as the protocol and the disk format
   // allow. Blocks and whole logs are withheld, and other metadata is redirected.
   Task<> quarantine_ranges(std::vector<DiskRange> ranges);
+  // Ends all quarantines now, and the waits for them.
+  Task<Result<>> end_quarantine();
 
   // Requires a successful join(). A coordinator saves nothing more than another member.
   void save_state(SnapshotWriter& writer) const;

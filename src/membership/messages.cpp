@@ -85,6 +85,7 @@ void append_body(Bytes& output, const QuarantineRequest& request) {
       append_packed(output, std::array<Le64, 2>{range.offset, range.size});
     }
   }
+  append_packed(output, static_cast<uint8_t>(request.ends_all));
 }
 
 void append_body(Bytes& output, const QuarantineResponse& response) {
@@ -109,6 +110,7 @@ std::optional<QuarantineRequest> read_quarantine_request(ByteReader& reader) {
       }
     }
   }
+  request.ends_all = reader.read<uint8_t>() != 0;
   return request;
 }
 

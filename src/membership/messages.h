@@ -93,6 +93,7 @@ struct QuarantineRequest {
   uint64_t id = 0;
   std::vector<DiskRange> withheld_ranges;
   std::vector<DiskRange> redirected_ranges;
+  bool ends_all = false;  // The operator states that the disk holds no write.
 
   bool operator==(const QuarantineRequest&) const = default;
 };

@@ -35,7 +35,7 @@ Task<Result<std::vector<DiskRange>>> list_unused_blocks(LogLocation log, const R
         decode_slot_sector(sectors.back(), superblock).value_or(std::vector<SlotEntry>());
     sectors.pop_back();
     for (const SlotEntry& entry : entries) {
-      if (entry.kind == SlotEntryKind::kFreeBlocks) {
+      if (entry.kind == SlotEntryKind::kFreeBlocks || entry.kind == SlotEntryKind::kWriteTarget) {
         ranges.push_back({entry.number * kBlockSize, entry.detail * kBlockSize});
       } else if (entry.kind == SlotEntryKind::kExtension &&
                  extensions.insert(entry.number).second) {

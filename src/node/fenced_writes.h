@@ -6,7 +6,7 @@
 
 namespace rollfs {
 
-// Returns the log itself, its headers, what its entries name, and the unused blocks of its slot.
+// Returns the log itself, its headers, what its entries name, and the blocks in its slot table.
 // That also covers an earlier replayer. Fails as plan_replay() does.
 Task<Result<std::vector<DiskRange>>> list_late_write_targets(LogLocation log);
 

@@ -45,7 +45,8 @@ MembershipOptions Incarnation::make_membership_options() const {
           .supported_versions = options.list_usable_versions(),
           .master_preference = options.mount.master,
           .previous_key = dependencies_.previous_key,
-          .is_rejoining = dependencies_.is_rejoining};
+          .is_rejoining = dependencies_.is_rejoining,
+          .ends_quarantine = options.mount.ends_quarantine && !dependencies_.is_rejoining};
 }
 
 BlockDevice& Incarnation::get_volume_disk() const { return membership_->get_volume_disk(); }

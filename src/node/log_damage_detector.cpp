@@ -6,6 +6,9 @@
 namespace rollfs {
 
 bool LogDamageDetector::has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view) {
+  if (view->quarantine.is_exhausted) {
+    return true;  // The wait can take an hour.
+  }
   // A scan that overlaps the end of the recovery can mistake the reuse of the slot for damage.
   if (damaged_node_ && view->find_recovery(*damaged_node_) != nullptr) {
     return true;

@@ -16,8 +16,8 @@ class LogDamageDetector {
   LogDamageDetector(EventLoop& loop, const Superblock& superblock)
       : loop_(loop), superblock_(superblock), tasks_(loop) {}
 
-  // True if a recovery of `view` is known to have a damaged log. Otherwise starts to read the logs
-  // of its recoveries in the background, at most once per kScanInterval.
+  // True if a recovery of `view` is known to have a damaged log, or lacks spare space. Otherwise
+  // starts to read the logs of its recoveries in the background, at most once per kScanInterval.
   bool has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view);
 
  private:

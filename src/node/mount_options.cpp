@@ -71,6 +71,8 @@ Result<> apply_flag(MountOptions& options, std::string_view name) {
     options.is_snapshot = true;
   } else if (name == "adopt_device") {
     options.adopts_device = true;
+  } else if (name == "end_quarantine") {
+    options.ends_quarantine = true;
   } else if (name == "strict_close") {
     // Accepted for existing fstab entries. Every close is strict.
   } else if (name == "export") {

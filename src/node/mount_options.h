@@ -29,6 +29,7 @@ struct MountOptions {
   bool is_exported = false;         // export
   bool is_snapshot = false;         // snapshot: see make_snapshot_opener()
   bool adopts_device = false;       // adopt_device: skips refuse_copy()
+  bool ends_quarantine = false;     // end_quarantine
   // MS_* flags of mount(2), from ro, nosuid, nodev, noexec, sync, noatime and their opposites.
   uint64_t mount_flags = 0;
 };

@@ -122,8 +122,10 @@ void report_dropped_entries(const LogLocation& log, std::span<const LogEntry> en
     }
   }
   count_probe("wal.entry_without_its_blocks");
-  log_info("the log of slot {} ends with {} incomplete entries, for inodes [{}]", log.slot,
-           entries.size(), fmt::join(inodes, ", "));
+  log_warning(
+      "dropping the last {1} entries of the log of slot {0}, whose data is incomplete or damaged; "
+      "they changed the inodes [{2}]",
+      log.slot, entries.size(), fmt::join(inodes, ", "));
 }
 
 void add_logged_blocks(ReplayPlan& plan, const LogEntry& entry) {
@@ -141,7 +143,9 @@ Task<Result<>> select_updates(LogLocation log, RingContents& ring, bool detects_
   std::vector<LogEntry>& entries = ring.entries;
   SectorContents logged;
   for (const LogEntry& entry : entries) {
-    add_logged_blocks(plan, entry);
+    if (entry.sequence > entries.back().durable_sequence) {
+      add_logged_blocks(plan, entry);
+    }
     for (const SectorUpdate& update : entry.updates) {
       logged[update.offset] = &update.metadata;
     }

@@ -24,7 +24,7 @@ struct ReplayPlan {
 
   // What the entries from the tail name, and their node may thus have been writing.
   std::vector<uint64_t> logged_offsets;
-  std::vector<LoggedBlocks> logged_blocks;
+  std::vector<LoggedBlocks> logged_blocks;  // Except those whose write it saw complete.
 };
 
 // Fails with kErrorCorrupt if the header or a committed entry has no intact copy.

@@ -3,13 +3,10 @@
 
 #include <vector>
 
-#include "disk/block_device.h"
+#include "disk/zero_filling_read.h"
 #include "format/log_entry.h"
 
 namespace rollfs {
-
-// As BlockDevice::read(), but returns zeros for each sector that has a medium error.
-Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_t size);
 
 class MetadataDevice {
  public:

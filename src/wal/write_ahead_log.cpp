@@ -23,6 +23,16 @@ constexpr Duration kCheckpointInterval = 1s;
 
 }  // namespace
 
+Result<> Sector::check_min_version(uint64_t version) const {
+  if (logged_.version < version) {
+    return make_error(
+        kErrorCorrupt,
+        "the disk has lost a write: the sector at offset {} has version {} instead of {}", offset_,
+        logged_.version, version);
+  }
+  return {};
+}
+
 WriteAheadLog::WriteAheadLog(Environment environment, BlockDevice& disk,
                              const Superblock& superblock, SlotIndex slot,
                              std::function<void(const Error&)> handle_failure)
@@ -255,6 +265,14 @@ Task<Result<>> WriteAheadLog::commit() {
   co_return co_await wait_until_durable(std::min(sequence, next_sequence_ - 1));
 }
 
+Task<Result<>> WriteAheadLog::commit_with_proof() {
+  CO_TRY(co_await commit());
+  if (proof_sector_ && proof_sector_->home_version_ < proof_version_) {
+    CO_TRY(co_await write_home(proof_sector_));
+  }
+  co_return {};
+}
+
 Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
   while (!failure_ && durable_sequence_ < sequence) {
     co_await commit_progress_.wait();
@@ -351,6 +369,10 @@ bool WriteAheadLog::try_seal_transaction() {
       ++sector->logged_.version;
       sector->logged_sequence_ = entry.sequence;
       entry.updates.push_back({sector->offset_, sector->logged_});
+      if (!entry.hashed_blocks.empty() && entry.updates.size() == 1) {
+        proof_sector_ = sector;
+        proof_version_ = sector->logged_.version;
+      }
     }
   }
   updated_sectors_.clear();

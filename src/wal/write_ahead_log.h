@@ -23,6 +23,8 @@ class Sector {
   [[nodiscard]] uint64_t get_home_version() const { return home_version_; }
   // Returns the newest content. Its version is that of the last log entry.
   [[nodiscard]] const Metadata& get_content() const { return pending_ ? *pending_ : logged_; }
+  // Fails with kErrorCorrupt if the content is older than a `version` that was written home.
+  [[nodiscard]] Result<> check_min_version(uint64_t version) const;
 
  private:
   friend class WriteAheadLog;
@@ -127,6 +129,9 @@ class WriteAheadLog {
   void end_cancellation_wait();
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
+  // As commit(), and leaves proof of that on the disk. Without it, a replay cannot tell damage to
+  // the blocks of the last entries from a torn commit.
+  Task<Result<>> commit_with_proof();
   // Starts no commit, so it can take kCommitInterval.
   Task<Result<>> wait_for_commit(CommitMark mark);
   // Returns when the serialized content of the sector at `offset` is durable in the log or at home.
@@ -220,6 +225,10 @@ class WriteAheadLog {
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;
   std::vector<SectorPtr> retained_sectors_;
   uint64_t next_retention_position_ = 0;  // The first entry from here on repeats those.
+
+  // A sector and its version in the last entry with hashed blocks. At home, they prove it durable.
+  SectorPtr proof_sector_;
+  uint64_t proof_version_ = 0;
 
   LogHeader header_;  // As on the disk.
   uint64_t head_position_ = 0;

@@ -257,7 +257,17 @@ TEST_F(DeviceTopologyTest, IdentifiesADeviceByItsWwid) {
   EXPECT_NE(read_device_identity(root_ / "sda"), read_device_identity(root_ / "sdb"));
   EXPECT_EQ(read_device_identity(root_ / "dm-0"), read_device_identity(root_ / "sda"));
   EXPECT_NE(read_device_identity(root_ / "nvme0n1"), 0);
-  EXPECT_EQ(read_device_identity(root_ / "deleted"), 0);
+}
+
+TEST_F(DeviceTopologyTest, DeviceWithoutAWwidKeepsItsIdentityOnlyWhileItIsAttached) {
+  write_attribute("vda/diskseq", "1");
+  write_attribute("vdb/diskseq", "2");
+  const uint64_t identity = read_device_identity(root_ / "vda");
+  EXPECT_NE(identity, 0);
+  EXPECT_EQ(read_device_identity(root_ / "vda"), identity);
+  EXPECT_NE(read_device_identity(root_ / "vdb"), identity);
+  write_attribute("vda/diskseq", "3");
+  EXPECT_NE(read_device_identity(root_ / "vda"), identity);
 }
 
 TEST_F(DeviceTopologyTest, ListsTheRunningPathsOfAMultipathMap) {

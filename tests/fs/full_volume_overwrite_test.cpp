@@ -1,5 +1,6 @@
 // An overwrite needs no free space, although data is copy-on-write.
 #include "fs/space_fixture.h"
+#include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
 namespace {
@@ -101,10 +102,16 @@ TEST_P(FullVolumeOverwriteTest, CrashLeavesAWholeWriteAndReturnsTheBorrowedBlock
       cluster_->advance_clock(generate_delay(12ms));
     }
     get_node(0).kill();
+    std::optional<PendingCall<void>> overwrite;
     if (round % 2 == 0) {
-      ASSERT_OK(get_node(2).write_data(filler_, 0, data)) << "round " << round;
+      overwrite.emplace(get_node(2), get_node(2).get_mount().write(
+                                         filler_, 0, as_bytes(std::string_view(data)), {}));
     }
     ASSERT_OK(cluster_->wait_until_stable());
+    ASSERT_OK(end_quarantine(get_node(1)));
+    if (overwrite) {
+      ASSERT_OK(overwrite->wait_for_result()) << "round " << round;
+    }
     cluster_->advance_clock(1s);  // A survivor adopts the blocks.
     fill_volume(1 + (round / 2 % 2));
     const std::string content = require_value(get_node(1).read_file("/file"));

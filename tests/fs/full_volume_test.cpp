@@ -112,7 +112,7 @@ TEST_P(SkippedReservationTest, WritesThatSkipBlocksReservedPastTheEndKeepTheRese
   constexpr uint64_t kSize = 12 * kMiB;
   start_cluster({.node_count = 1,
                  .seed = GetParam(),
-                 .disk = {.size = kGiB},
+                 .disk = {.size = kGiB + (GetParam() % 2 * 68 * kMiB)},  // The spare region.
                  .format = 1 + (GetParam() % 2)});
   const std::string large_data = generate_data(Filesystem::kMaxTransferSize, GetParam());
   const InodeId large_file = require_value(get_node(0).create_file("/large"));

@@ -1,6 +1,7 @@
 // A full volume: who gets ENOSPC, what still works, and that all space comes back.
 #include "fs/filesystem_fixture.h"
 #include "fs/space/space_manager.h"
+#include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
 namespace {
@@ -143,6 +144,7 @@ TEST_F(SpaceTest, PoolOfAKilledNodeBecomesAvailable) {
   ASSERT_OK(get_node(1).write_file("/filler", "x"));
   kill_node(1);
   cluster_->advance_clock(1s);
+  ASSERT_OK(end_quarantine(get_node(0)));
   EXPECT_GE(fill_volume(0, "/filler") / kBlockSize, empty_space_.block_count - kUnusableBlockCount);
 }
 
@@ -219,6 +221,7 @@ TEST_F(SpaceTest, PoolFromBeforeACrashBecomesAvailableWhileItsNodeIsIdle) {
   cluster_->advance_clock(1s);
   crash_and_restart_cluster();
   cluster_->advance_clock(1s);
+  ASSERT_OK(end_quarantine(get_node(2)));
   EXPECT_GE(fill_volume(2, "/0") / kBlockSize, empty_space_.block_count - kUnusableBlockCount);
 }
 

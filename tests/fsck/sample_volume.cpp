@@ -266,7 +266,8 @@ Result<> SampleVolume::verify_usable(bool may_have_overwritten_data) {
     const bool has_detected_wrong_data =
         !file && file.error().message.starts_with("data at offset") &&
         (may_have_overwritten_data ||
-         damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number));
+         damage_.misleading_inodes.contains(
+             TRY(cluster_.get_node(1).get_attributes(path)).id.number));
     if (!file && !has_detected_wrong_data) {
       return add_context(file.error(), path);
     }

@@ -191,8 +191,12 @@ class DamageGenerator {
     if (type.starts_with("log_")) {
       record.log_slots.insert(target.slot);
     }
-    // A damaged log or view can make a node use stale metadata.
-    record.is_detectable &= !type.starts_with("log_") && type != "view" && !has_valid_envelope;
+    if (has_valid_envelope) {
+      record.misleading_inodes.insert(target.owner);
+    }
+    // A damaged log or view can make a node use stale metadata. A slot header verifies its table.
+    record.is_detectable &= !type.starts_with("log_") && type != "view" &&
+                            (!has_valid_envelope || type == "slot_table");
     record.description +=
         fmt::format("{} of {} at {} (inode {}); ", kind, type, target.offset, target.owner);
     return true;

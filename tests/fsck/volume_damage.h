@@ -13,9 +13,10 @@ namespace rollfs {
 using OldSectors = std::map<uint64_t, Bytes>;
 
 struct DamageRecord {
-  std::set<RecordNumber> inodes;  // The owners of the damaged structures.
-  std::set<SlotIndex> log_slots;  // The slots whose log is damaged.
-  bool is_detectable = true;      // No damaged structure has a valid envelope.
+  std::set<RecordNumber> inodes;             // The owners of the damaged structures.
+  std::set<RecordNumber> misleading_inodes;  // Those whose damaged structure has a valid envelope.
+  std::set<SlotIndex> log_slots;             // The slots whose log is damaged.
+  bool is_detectable = true;                 // No damaged structure passes the checks of a node.
   std::string description;
 };
 

@@ -109,6 +109,7 @@ void VolumeEditor::add_slot_entry(SlotIndex slot, SlotEntry entry) {
                      (uint64_t{header.initialized_sector_count++} * superblock_.sector_size),
                  MetadataType::kSlotTable, encode_slot_sector({&entry, 1}));
     ++header.entry_count;
+    header.table_checksum = 0;
   });
 }
 

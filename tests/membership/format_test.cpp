@@ -214,7 +214,9 @@ TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
       {QuarantineRequest{9, {{0x1000, 0x2000}}, {{0x400, 0x200}}},
        "0c0900000000000000"
        "0100000000100000000000000020000000000000"
-       "0100000000040000000000000002000000000000"},
+       "0100000000040000000000000002000000000000"
+       "00"},
+      {QuarantineRequest{.id = 9, .ends_all = true}, "0c0900000000000000000000000000000001"},
       {QuarantineResponse{9}, "0d0900000000000000"},
       {QuarantineQuery{8}, "0e0800000000000000"},
       {QuarantineConfirmation{8}, "0f0800000000000000"}};

@@ -29,8 +29,7 @@ class QuarantineTransitionTest : public testing::Test {
 TEST_F(QuarantineTransitionTest, ManyCloseFragmentsAreJoinedInsteadOfReleased) {
   const std::vector<DiskRange> ranges = make_ranges(10'000, 64 * kKiB);
   withhold_ranges(view_, ranges);
-  view_.quarantine.time += 1min;
-  EXPECT_FALSE(release_excess_entries(view_, superblock_));
+  EXPECT_LT(view_.quarantine.withheld_ranges.size(), 1000);
   EXPECT_TRUE(are_withheld(ranges));
 }
 
@@ -41,19 +40,34 @@ TEST_F(QuarantineTransitionTest, AnyNumberOfDistantRangesFitsTheViewRecord) {
   EXPECT_TRUE(are_withheld(ranges));
 }
 
-TEST_F(QuarantineTransitionTest, ShortageOfSpareSpaceEndsOnlyRedirectionsOfTheMinimumAge) {
-  const std::vector<DiskRange> blocks = make_ranges(3, kMiB);
-  withhold_ranges(view_, blocks);
+TEST_F(QuarantineTransitionTest, ShortageOfSpareSpaceEndsNoQuarantine) {
+  withhold_ranges(view_, make_ranges(3, kMiB));
   const DiskRange records{superblock_.get_group_offset(1), 4 * kMiB};
   EXPECT_FALSE(start_redirections(view_, superblock_, {&records, 1}).empty());
   finish_moves(view_, {});
-  view_.quarantine.time += kMinQuarantineDuration;
-  EXPECT_FALSE(release_excess_entries(view_, superblock_));
+  view_.quarantine.time += kQuarantineDuration - 1s;
+  const Quarantine expected = view_.quarantine;
+  release_expired_entries(view_);
+  EXPECT_EQ(view_.quarantine, expected);
   view_.quarantine.time += 1s;
-  EXPECT_TRUE(release_excess_entries(view_, superblock_));
+  release_expired_entries(view_);
   finish_moves(view_, {});
   EXPECT_THAT(view_.quarantine.redirections, testing::IsEmpty());
-  EXPECT_TRUE(are_withheld(blocks));
+}
+
+TEST_F(QuarantineTransitionTest, CloseSectorsShareARedirection) {
+  superblock_ = plan_layout(kTiB, 512, /*has_format_2=*/true).value();
+  EXPECT_THAT(start_redirections(view_, superblock_, make_ranges(16'000, 8 * kKiB)),
+              testing::IsEmpty());
+  EXPECT_EQ(view_.quarantine.redirections.size(), 2000);
+}
+
+TEST_F(QuarantineTransitionTest, BothFullListsFitTheViewRecord) {
+  superblock_ = plan_layout(200 * kTiB, 512, /*has_format_2=*/true).value();
+  withhold_ranges(view_, make_ranges(2000, kGiB));
+  EXPECT_FALSE(start_redirections(view_, superblock_, make_ranges(20'000, kGiB)).empty());
+  EXPECT_GT(view_.quarantine.redirections.size(), 8000);
+  EXPECT_LE(get_max_view_record_size(view_), kViewCopySize);
 }
 
 }  // namespace

@@ -140,9 +140,7 @@ class ClusterSimulation {
     workload_.may_run_out_of_space =
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
     if (cluster_.get_superblock().has_format_2) {
-      // The replay of a full log takes over half of the spare space.
-      const bool is_short = configuration.is_nearly_full || configuration.orphan_batch_size > 0;
-      faults_.enable_late_writes(is_short ? kMinQuarantineDuration : kMaxWriteDelay);
+      faults_.enable_late_writes(kMaxWriteDelay);
     }
   }
 

@@ -1,9 +1,9 @@
 // Writes that the disk executes after their node is fenced, or after their repetition.
-#include "base/probe.h"
 #include "format/sector.h"
 #include "format/view_codec.h"
 #include "fsck/repair.h"
 #include "rpc/protocol_version.h"
+#include "sim_cluster/end_quarantine.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
 
@@ -22,8 +22,6 @@ bool is_marked_data(uint64_t /*offset*/, ByteSpan data) {
 }
 
 bool is_view(uint64_t /*offset*/, ByteSpan data) { return as_text(data).starts_with("ROLLVIEW"); }
-
-uint64_t count_shortenings() { return std::map(get_probe_counts())["quarantine.shortened"]; }
 
 std::string make_marked_data() { return std::string(kMarker) + std::string(64 * kKiB, 'l'); }
 
@@ -97,6 +95,33 @@ class LateWriteCluster {
       const std::string path = fmt::format("/filler{}", index);
       expected_contents[path] = std::string(12 * kMiB, 'f');
       EXPECT_OK(get_node(index).write_file(path, expected_contents[path]));
+    }
+  }
+
+  // Leaves no block that a new file could get.
+  void fill_volume(size_t index) {
+    SimulatedNode& node = get_node(index);
+    const InodeId id = node.create_file("/full").value();
+    for (const uint64_t size : {kMiB, 64 * kKiB, kBlockSize}) {
+      for (const std::string data(size, 'f'); node.append_data(id, data);) {
+        expected_contents["/full"] += data;
+      }
+    }
+    node.close_file(id);
+  }
+
+  // Kills the writer until a replay lacks spare space.
+  void exhaust_spare_space() {
+    for (int round = 0; !get_quarantine().is_exhausted; ++round) {
+      ASSERT_LT(round, 100);
+      restart_node(kWriter);
+      for (int index = 0; index < 100; ++index) {
+        ASSERT_OK(get_node(kWriter).write_file(fmt::format("/{}", index), ""));
+        ASSERT_OK(get_node(kWriter).rename_file(fmt::format("/{}", index),
+                                                fmt::format("/renamed{}", index)));
+      }
+      get_node(kWriter).kill();
+      cluster.advance_clock(10s);
     }
   }
 
@@ -397,26 +422,107 @@ TEST_F(QuarantineTest, StartsAgainIfTheCopyHomeIsLost) {
   expect_file_content("0123");
 }
 
-TEST_F(QuarantineTest, IsShortenedOldestFirstWhenManyEvictionsExhaustTheSpareSpace) {
-  const auto has_shortened = [count = count_shortenings()] { return count_shortenings() > count; };
-  for (int round = 0; !has_shortened(); ++round) {
-    ASSERT_LT(round, 100);
-    for (int index = 0; index < 100; ++index) {
-      ASSERT_OK(get_node(kWriter).create_directory(fmt::format("/{}-{}", round, index)));
-    }
-    get_node(kWriter).kill();
-    ASSERT_OK(cluster.wait_until_stable());
-    restart_node(kWriter);
+// The smallest volume has no spare region.
+class SmallVolumeTest : public testing::Test, public LateWriteCluster {
+ public:
+  SmallVolumeTest() : LateWriteCluster({.disk = {.size = 64 * kMiB, .sector_size = 4096}}) {}
+
+  InodeId preallocate_file(const std::string& path) {
+    SimulatedNode& writer = get_node(kWriter);
+    const InodeId id = writer.create_file(path).value();
+    EXPECT_OK(writer.run_task(
+        writer.get_mount().change_range(id, {.size = 128 * kKiB, .allocates_space = true})));
+    return id;
   }
-  ASSERT_OK(get_node(kWriter).open_file("/file"));
+
+  SimulatedNode& bystander = get_node(kBystander);
+};
+
+TEST_F(SmallVolumeTest, ReplayWithoutSpareSpaceWaitsAndEndsNoQuarantine) {
   lose_inode_write();
   append_and_checkpoint(kBystander, "2");
-  cluster.advance_clock(5min);
-  expect_file_content("012");
+  exhaust_spare_space();
+  cluster.advance_clock(30min);
+  EXPECT_EQ(bystander.get_status().view->recoveries.size(), 1);
+  EXPECT_TRUE(bystander.get_daemon().has_damaged_log());
+  EXPECT_GT(disk.release_writes(), 0);
+  cluster.advance_clock(31min);
+  EXPECT_FALSE(get_quarantine().is_exhausted);
+  ASSERT_OK(cluster.run_fsck());
+  restart_node(kBystander);
+  EXPECT_EQ(bystander.read_file("/file"), "012");
+}
+
+TEST_F(SmallVolumeTest, OperatorEndsTheWaitForSpareSpace) {
+  get_node(kWriter).kill();
+  exhaust_spare_space();
+  ASSERT_OK(end_quarantine(bystander));
+  ASSERT_OK(cluster.wait_until_stable());
+  EXPECT_TRUE(get_quarantine().redirections.empty());
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(SmallVolumeTest, ColdStartWithoutSpareSpaceNeedsTheOperator) {
+  get_node(kWriter).kill();
+  exhaust_spare_space();
+  cluster.kill_all_nodes();
+  EXPECT_EQ(get_error_code(bystander.start()), ENOSPC);
+  bystander.get_options().mount.ends_quarantine = true;
+  ASSERT_OK(bystander.start());
+  EXPECT_EQ(bystander.read_file("/file"), "0");
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(SmallVolumeTest, FullVolumeUsesWithheldBlocksOnlyAfterTheQuarantine) {
+  const uint64_t free_count = bystander.get_space_usage().value().free_blocks;
+  lose_data_write(file);
+  EXPECT_EQ(bystander.get_space_usage().value().free_blocks, free_count);
+  fill_volume(kBystander);
+  EXPECT_LT(bystander.get_space_usage().value().free_blocks, 2 * kMiB / kBlockSize);
+  EXPECT_GT(disk.release_writes(), 0);
+  EXPECT_TRUE(get_node(kCoordinator).read_file("/full") == expected_contents["/full"]);
+  cluster.advance_clock(kQuarantineDuration);
+  EXPECT_OK(bystander.write_file("/rest", std::string(256 * kKiB, 'r')));
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(SmallVolumeTest, WriteInPlaceOfAFencedNodeUndoesNoLaterOne) {
+  const InodeId id = preallocate_file("/preallocated");
+  fill_volume(kBystander);
+  lose_data_write(id);
+  const std::string& content = expected_contents["/preallocated"] = std::string(128 * kKiB, 'p');
+  ASSERT_OK(bystander.open_file("/preallocated"));
+  ASSERT_OK(bystander.write_data(id, 0, content));
+  expect_intact_volume();
+}
+
+TEST_F(SmallVolumeTest, OverwriteOnAFullVolumeLeavesTheBlocksOfARepeatedWrite) {
+  hold_write(kWriter, PathFailure::kFailover, is_marked_data);
+  ASSERT_OK(get_node(kWriter).write_data(file, 0, make_marked_data()));
+  fill_volume(kBystander);
+  const std::string content(make_marked_data().size(), 'o');
+  ASSERT_OK(get_node(kWriter).write_data(file, 0, content));
+  expect_file_content(content);
+}
+
+TEST_F(SmallVolumeTest, FullVolumeAllowsARemovalAfterAllNodesFailWithBorrowedBlocks) {
+  const std::string content(kMiB, 'o');
+  ASSERT_OK(get_node(kWriter).write_data(file, 0, content));
+  fill_volume(kBystander);
+  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+    ASSERT_OK(get_node(index).open_file("/file"));
+    ASSERT_OK(get_node(index).write_data(file, 0, content.substr(0, kMiB >> index)));
+  }
+  cluster.kill_all_nodes();
+  restart_node(kBystander);
+  ASSERT_OK(bystander.unlink_file("/full"));
+  cluster.advance_clock(60s);
+  EXPECT_OK(bystander.write_file("/new", std::string(8 * kMiB, 'n')));
+  EXPECT_OK(cluster.run_fsck());
 }
 
 TEST(QuarantineCapacityTest, LastMembersTakeTheSlotsWhoseTablesWereSpareSpace) {
-  SimulatedCluster cluster({.node_count = 8, .disk = {.sector_size = 4096}});
+  SimulatedCluster cluster({.node_count = 8, .disk = {.size = 64 * kMiB, .sector_size = 4096}});
   SimulatedNode& node = cluster.get_node(kWriter);
   ASSERT_OK(cluster.get_node(kCoordinator).start());
   const auto is_in_table = [&](const Redirection& redirection) {
@@ -432,24 +538,11 @@ TEST(QuarantineCapacityTest, LastMembersTakeTheSlotsWhoseTablesWereSpareSpace) {
     ASSERT_OK(cluster.wait_until_stable());
     ASSERT_OK(node.start());
   }
+  cluster.advance_clock((2 * kQuarantineDuration) + 1min);
   ASSERT_OK(cluster.start_all_nodes());
   EXPECT_EQ(cluster.get_node(7).list_directory("/").value().size(), directory_count);
   EXPECT_OK(cluster.get_node(7).write_file("/file", "data"));
   EXPECT_OK(cluster.run_fsck());
-}
-
-TEST(QuarantineCapacityTest, WithheldBlocksCountAsFreeAndAreUsedLast) {
-  LateWriteCluster small({.disk = {.size = 64 * kMiB}});
-  SimulatedNode& node = small.get_node(kBystander);
-  const uint64_t free_count = node.get_space_usage().value().free_blocks;
-  small.lose_data_write(small.file);
-  EXPECT_EQ(node.get_space_usage().value().free_blocks, free_count);
-  const std::string content((free_count * kBlockSize) - (4 * kMiB), 'f');
-  ASSERT_OK(node.write_file("/most", content));
-  EXPECT_GT(small.disk.release_writes(), 0);
-  EXPECT_TRUE(small.get_node(kCoordinator).read_file("/most") == content);
-  EXPECT_OK(node.write_file("/rest", content.substr(0, (4 * kMiB) - (256 * kKiB))));
-  EXPECT_OK(small.cluster.run_fsck());
 }
 
 class QuarantineColdStartTest : public testing::TestWithParam<uint64_t>, public LateWriteCluster {

@@ -52,18 +52,20 @@ Task<Result<LockedBucket>> BucketCache::lock(Access access, RecordNumber number,
 
 Task<Result<LockedBucket>> BucketCache::find_or_load(Access access, RecordNumber number,
                                                      LockedBucket locked) {
+  uint64_t min_version = 0;
   if (is_current(number)) {
     locked.bucket = find(number);
   } else if (locked.guard) {
     if (const std::optional<BucketValue> value = decode_bucket_value(locked.guard.get_value())) {
       locked.bucket = restore_from_value(access, number, *value);
+      min_version = value->bucket_epoch == access.epoch ? value->version : 0;
     }
   }
   if (locked.bucket) {
     return begin_use(access, std::move(locked));
   }
   return then(
-      load(access.directory, number),
+      load(access.directory, number, min_version),
       [this, access, number, result = std::move(locked)](
           Result<std::shared_ptr<Bucket>>&& loaded) mutable -> Result<LockedBucket> {
         if (!loaded) {
@@ -130,9 +132,10 @@ BucketValue BucketCache::make_value(const Bucket& bucket) {
   return value;
 }
 
-Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory,
-                                                        RecordNumber number) {
+Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory, RecordNumber number,
+                                                        uint64_t min_version) {
   SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
+  CO_TRY(sector->check_min_version(min_version));
   const BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
   std::vector<BucketEntry> entries =
       CO_TRY(co_await read_bucket_entries(volume_, directory, record));

@@ -67,7 +67,8 @@ class BucketCache : private LockHooks {
   std::shared_ptr<Bucket> restore_from_value(Access access, RecordNumber number,
                                              const BucketValue& value);
   [[nodiscard]] static BucketValue make_value(const Bucket& bucket);
-  Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number);
+  Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number,
+                                             uint64_t min_version);
   void insert(const std::shared_ptr<Bucket>& bucket);
   void update_size(Bucket& bucket);
   void evict(RecordNumber number);

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fs/inode/file_data.h"
 #include "fs/inode/hole_reservation.h"
+#include "fs/space/write_targets.h"
 
 namespace rollfs {
 namespace {
@@ -28,6 +29,14 @@ bool has_journaled_block(const Inode& inode, uint64_t begin, uint64_t end) {
 uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
   return layout.hole_count -
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
+}
+
+bool has_withheld_unwritten_block(const BlockPool& pool, const Inode& inode, uint64_t begin,
+                                  uint64_t end) {
+  return std::ranges::any_of(inode.extents.find(begin, end), [&](const Extent& extent) {
+    const Extent part = extent.clip_to(begin, end);
+    return part.is_unwritten && pool.is_withheld({part.value, part.length});
+  });
 }
 
 // Unwritten blocks are written in place, which could change another owner's data.
@@ -157,15 +166,20 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   const BlockLayout layout = inspect_blocks(inode.extents, first_block, end_block);
   CO_TRY(check_unwritten_blocks(volume_.superblock, layout));
   StagingOptions options;
+  WriteTargets targets(volume_, table_);
+  bool has_ample_space = false;
   if (layout.unwritten_count > 0) {
     stays_in_cache = false;
     if (inode.zeroing_sequence > volume_.log.get_settled_sequence()) {
       count_probe("fs.zeroed_range_settled");
       CO_TRY(co_await volume_.log.checkpoint());
     }
-    options.replaces_unwritten = CO_TRY(co_await space_.has_ample_space());
+    has_ample_space = CO_TRY(co_await space_.has_ample_space());
+    options.replaces_unwritten =
+        has_ample_space ||
+        has_withheld_unwritten_block(space_.get_blocks(), inode, first_block, end_block);
     if (!options.replaces_unwritten) {
-      co_await space_.get_blocks().get_withheld_blocks().wait_for_min_duration();
+      CO_TRY(co_await targets.add_unwritten_blocks(inode.extents, first_block, end_block));
     }
   }
   const uint64_t growth_count = count_unreserved_holes(inode, layout);
@@ -176,7 +190,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
                                          (options.replaces_unwritten ? layout.unwritten_count : 0),
                                      priority);
   }
-  if (options.replaces_unwritten && !result && space_.is_probably_full()) {
+  if (has_ample_space && !result && space_.is_probably_full()) {
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   if (overwrite != nullptr && !result && result.error().code == ENOSPC &&
@@ -237,8 +251,15 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
     overwrite.skipped_blocks = {divide_rounding_up(inode.get_fields().size, kBlockSize),
                                 chunk_begin};
   }
+  const bool replaces_unwritten =
+      has_withheld_unwritten_block(space_.get_blocks(), inode, chunk_begin, end_block);
+  WriteTargets targets(volume_, table_);
+  if (layout.unwritten_count > 0 && !replaces_unwritten) {
+    CO_TRY(co_await targets.add_unwritten_blocks(inode.extents, chunk_begin, end_block));
+  }
   if (count_unreserved_holes(inode, layout) == 0) {
-    overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(layout.written_count));
+    overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(
+        layout.written_count + (replaces_unwritten ? layout.unwritten_count : 0)));
   }
   if (count_unreserved_holes(inode, layout) > 0) {
     co_return make_error(ENOSPC);
@@ -249,10 +270,11 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   reservation.merge(take_reserved_holes(inode, layout));
   // Extent by extent, so that none moves to another leaf.
   for (const Extent& extent : inode.extents.find(first_block, end_block)) {
-    const StagingOptions options{.omits_checksums = extent.is_unwritten ? is_reserve_low
-                                                                        : extent.checksums.empty()};
+    const StagingOptions options{
+        .omits_checksums = extent.is_unwritten ? is_reserve_low : extent.checksums.empty(),
+        .replaces_unwritten = replaces_unwritten};
     if (const uint64_t begin = std::max(extent.key, chunk_begin);
-        extent.is_unwritten && begin < first_block) {
+        extent.is_unwritten && !replaces_unwritten && begin < first_block) {
       stage_blocks(inode, begin, Buffer::copy_from({}, (first_block - begin) * kBlockSize),
                    reservation, options);
     }
@@ -283,6 +305,11 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
       count_probe("fs.unwritten_extent_filled");
       const uint64_t count = std::min(kChunkBlockCount, extent_end - block);
       CO_TRY(co_await load_for_write(inode, block, block + count));
+      if (has_withheld_unwritten_block(space_.get_blocks(), inode, block, block + count)) {
+        continue;
+      }
+      WriteTargets targets(volume_, table_);
+      CO_TRY(co_await targets.add_unwritten_blocks(inode.extents, block, block + count));
       Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kRemoval));
       stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation,
                    {.omits_checksums = true});
@@ -309,12 +336,15 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
 }
 
 Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts) {
-  co_await space_.get_blocks().get_withheld_blocks().wait_for_min_duration();
   CO_TRY(co_await volume_.log.checkpoint());  // No replay needs the original blocks afterward.
   CO_TRY(co_await volume_.log.wait_for_capacity());
   count_probe("fs.overwrite_moved_back");
   for (InPlaceOverwrite::Part& part : parts) {
     const OwnedRange& blocks = part.original_blocks;
+    if (space_.get_blocks().is_withheld({blocks.first, blocks.count})) {
+      space_.get_blocks().add(blocks);
+      continue;
+    }
     Extent extent{part.first_block, static_cast<uint32_t>(blocks.count), blocks.first};
     const bool has_checksums =
         !inode.extents.find(extent.key, extent.key + 1).front().checksums.empty();
@@ -323,6 +353,7 @@ Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverw
     free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
     inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
   }
+  inode.modify_fields();  // For the merge, also if every part was withheld.
   const InPlaceOverwrite::Part& last = parts.back();
   inode.extents.merge_nodes(parts.front().first_block,
                             last.first_block + last.original_blocks.count);

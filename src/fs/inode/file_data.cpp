@@ -487,14 +487,13 @@ Task<Result<>> FileData::write_back(Inode& inode) {
 }
 
 Task<Result<>> FileData::synchronize(InodeId id) {
-  // A node that gives up the lock commits its changes. Those of this node are in its transaction.
-  CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  CO_TRY(co_await inodes_.flush_remote_changes(id));
   if (const std::shared_ptr<Inode> cached = inodes_.find(id.number);
       cached && !cached->journaled_blocks.empty()) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     CO_TRY(co_await write_back(*inode));
   }
-  co_return co_await volume_.log.commit();
+  co_return co_await volume_.log.commit_with_proof();
 }
 
 Task<Result<>> FileData::discard_dirty_data(InodeId id) {

@@ -31,8 +31,8 @@ struct InPlaceOverwrite {
 
 struct StagingOptions {
   bool omits_checksums = false;
-  // Unwritten blocks are replaced by reserved ones. Otherwise they are written in place, where a
-  // replay does not expect a late write.
+  // Unwritten blocks are replaced by reserved ones. Otherwise they are written in place, which
+  // requires that they are WriteTargets and not withheld.
   bool replaces_unwritten = false;
 };
 

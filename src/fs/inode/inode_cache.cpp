@@ -177,11 +177,14 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
       }
     }
     sector = CO_TRY(co_await volume_.load_record(number));
+    CO_TRY(sector->check_min_version(value ? value->version : 0));
   }
   if (sector->get_content().type != MetadataType::kInode) {
     co_return std::shared_ptr<Inode>();
   }
-  co_return insert_record(number, std::move(sector));
+  std::shared_ptr<Inode> inode = CO_TRY(insert_record(number, std::move(sector)));
+  inode->may_have_older_home_ = value && value->is_complete;
+  co_return inode;
 }
 
 Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, SectorPtr sector) {
@@ -211,6 +214,23 @@ Task<Result<InodeId>> InodeCache::identify_inode(RecordNumber number) {
     co_return make_error(ESTALE);
   }
   co_return inode->get_id();
+}
+
+Task<Result<>> InodeCache::flush_remote_changes(InodeId id) {
+  LockedInode inode = CO_TRY(co_await lock(id, LockMode::kProtectedRead));
+  if (!volume_.has_format_2() || inode.guard.get_granted_mode() == LockMode::kExclusive ||
+      !inode->may_have_older_home_) {
+    co_return {};
+  }
+  const uint64_t version = inode->get_version();
+  inode.guard = {};
+  const Metadata home = CO_TRY(co_await volume_.get_device().read_intact_sector(
+      volume_.superblock.get_record_offset(id.number)));
+  if (home.version < version) {
+    CO_TRY(co_await lock(id, LockMode::kExclusive));
+  }
+  inode->may_have_older_home_ = false;
+  co_return {};
 }
 
 Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {

@@ -119,6 +119,7 @@ class Inode : public Serializable {
   SectorPtr sector_;
   InodeFields fields_;
   WriteAheadLog::CommitMark pending_commit_;
+  bool may_have_older_home_ = false;  // It comes from the lock value of another node.
 };
 
 struct LockedInode {
@@ -138,6 +139,8 @@ class InodeCache {
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
   // Fails with ESTALE unless `number`, which may have any value, is that of an inode.
   Task<Result<InodeId>> identify_inode(RecordNumber number);
+  // Returns once the changes by other nodes are at home. For a reader, they only commit.
+  Task<Result<>> flush_remote_changes(InodeId id);
   // Returns a copy of the fields, and releases the lock.
   Task<Result<InodeFields>> read_fields(InodeId id);
   // The same, but may return only the generation, `is_being_freed` and the fields that stat

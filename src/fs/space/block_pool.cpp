@@ -1,9 +1,8 @@
 #include "fs/space/block_pool.h"
 
-#include <numeric>
-
 #include "base/log.h"
 #include "fs/space/group_allocator.h"
+#include "fs/space/withheld_blocks.h"
 
 namespace rollfs {
 namespace {
@@ -166,22 +165,18 @@ void BlockPool::add_claimed(OwnedRange range) {
 
 void BlockPool::add(OwnedRange range) {
   while (range.count > 0) {
-    const std::span<const WithheldRange> withheld =
-        withheld_blocks_.find_ranges({range.first * kBlockSize, range.count * kBlockSize});
-    const bool is_withheld = !withheld.empty() && withheld[0].offset / kBlockSize <= range.first;
+    const WithholdingRun run =
+        find_withholding_run(volume_.view->quarantine, range.first, range.count);
     OwnedRange part = range;
-    if (!withheld.empty()) {
-      const BlockNumber end = is_withheld ? divide_rounding_up(withheld[0].get_end(), kBlockSize)
-                                          : withheld[0].offset / kBlockSize;
-      part.count = std::min({range.count, end - range.first, GroupAllocator::kMaxReleaseCount});
-    }
+    part.count = run.is_withheld ? std::min(run.block_count, GroupAllocator::kMaxReleaseCount)
+                                 : run.block_count;
     range.first += part.count;
     range.count -= part.count;
     if (range.count > 0) {
       table_.replace(part.position, make_entry(part.first, part.count));
       range.position = table_.insert(make_entry(range.first, range.count));
     }
-    if (is_withheld) {
+    if (run.is_withheld) {
       withheld_ranges_.push_back(part);
     } else {
       merge_range(part);
@@ -189,9 +184,8 @@ void BlockPool::add(OwnedRange range) {
   }
 }
 
-uint64_t BlockPool::count_withheld_blocks() const {
-  return std::transform_reduce(withheld_ranges_.begin(), withheld_ranges_.end(), uint64_t{0},
-                               std::plus(), std::mem_fn(&OwnedRange::count));
+bool BlockPool::is_withheld(BlockRange range) const {
+  return count_withheld_blocks(volume_.view->quarantine, range.first, range.count) > 0;
 }
 
 std::vector<OwnedRange> BlockPool::withdraw_withheld() {
@@ -201,24 +195,6 @@ std::vector<OwnedRange> BlockPool::withdraw_withheld() {
     withdrawn.push_back(withheld_ranges_.back());
   }
   return withdrawn;
-}
-
-void BlockPool::apply_view(const View& view) {
-  if (withheld_blocks_.apply_view(view)) {
-    reconsider_withheld_ranges();
-  }
-}
-
-Task<> BlockPool::use_withheld_blocks() {
-  co_await withheld_blocks_.start_shortage();
-  reconsider_withheld_ranges();
-}
-
-void BlockPool::reconsider_withheld_ranges() {
-  for (const OwnedRange& range : std::exchange(withheld_ranges_, {})) {
-    claimed_ranges_.push_front({range});
-    quarantined_count_ += range.count;
-  }
 }
 
 // Metadata separates the groups, so adjacent ranges always belong to one group.

@@ -8,7 +8,6 @@
 
 #include "format/block_checksum.h"
 #include "fs/space/slot_table.h"
-#include "fs/space/withheld_blocks.h"
 
 namespace rollfs {
 
@@ -53,10 +52,7 @@ class BlockPool {
   static constexpr size_t kMaxReservedEntryCount = 2048;
 
   BlockPool(Volume& volume, SlotTable& table)
-      : superblock_(volume.superblock),
-        log_(volume.log),
-        table_(table),
-        withheld_blocks_(volume.get_loop(), volume.superblock) {}
+      : volume_(volume), superblock_(volume.superblock), log_(volume.log), table_(table) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
@@ -64,7 +60,9 @@ class BlockPool {
   [[nodiscard]] bool has_settled_ranges() const;
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
-  [[nodiscard]] uint64_t count_withheld_blocks() const;
+  [[nodiscard]] bool has_withheld_ranges() const { return !withheld_ranges_.empty(); }
+  // True if a late write may land in one of the blocks.
+  [[nodiscard]] bool is_withheld(BlockRange range) const;
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
   // Returns how many entries of the slot table a checkpoint and withdraw() remove at least.
   [[nodiscard]] size_t get_returnable_entry_count() const {
@@ -108,11 +106,6 @@ class BlockPool {
   // `max_fragment_count` ranges. They stay listed in the slot table.
   std::vector<OwnedRange> withdraw(uint64_t keep_count, size_t max_fragment_count);
 
-  void apply_view(const View& view);
-  [[nodiscard]] const WithheldBlocks& get_withheld_blocks() const { return withheld_blocks_; }
-  // Makes the withheld blocks available. See WithheldBlocks::start_shortage().
-  Task<> use_withheld_blocks();
-
  private:
   friend class Reservation;
 
@@ -133,7 +126,6 @@ class BlockPool {
   static SlotEntry make_entry(BlockNumber first, uint64_t count);
   [[nodiscard]] bool has_durable_claim() const;
   void merge_range(OwnedRange range);
-  void reconsider_withheld_ranges();
   void index_range(const OwnedRange& range);
   OwnedRange unindex_range(BlockNumber first);
   // Allocates `count` blocks at the start or at the end of `range`, which is not indexed.
@@ -141,6 +133,7 @@ class BlockPool {
                          bool is_at_end);
   [[nodiscard]] BlockNumber choose_range(uint64_t count, BlockNumber goal) const;
 
+  const Volume& volume_;
   const Superblock& superblock_;
   WriteAheadLog& log_;
   SlotTable& table_;
@@ -150,8 +143,7 @@ class BlockPool {
   // uncommitted transaction or to verify a committed one.
   std::deque<QuarantinedRange> quarantine_;
   std::deque<ClaimedRange> claimed_ranges_;
-  WithheldBlocks withheld_blocks_;
-  std::vector<OwnedRange> withheld_ranges_;
+  std::vector<OwnedRange> withheld_ranges_;  // They await their return to the groups.
   uint64_t free_count_ = 0;
   uint64_t reserved_count_ = 0;
   uint64_t quarantined_count_ = 0;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/log.h"
+#include "fs/space/withheld_blocks.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -145,12 +146,12 @@ Task<Result<uint64_t>> GroupAllocator::read_stale_version(GroupIndex group, Unit
   co_return decode_metadata(sector, superblock_.volume_id, offset).value_or(Metadata{}).version;
 }
 
-// Loads the first free sector of the bitmap, and in the same read as many further ones as
-// `unit_count` units need at least.
+// Loads the sector of `cursor`, and in the same read as many further ones as it needs at least.
 Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind kind,
-                                                 uint64_t unit_count, BitmapSectors& sectors) {
+                                                 const ClaimCursor& cursor,
+                                                 BitmapSectors& sectors) {
   BitmapSummary& summary = group.header.get_summary(kind);
-  uint64_t sector_index = summary.first_free_sector;
+  uint64_t sector_index = cursor.sector_index;
   const uint64_t offset = superblock_.get_bitmap_offset(group.get_index(), kind, sector_index);
   sectors.clear();
   if (sector_index >= summary.initialized_sector_count) {
@@ -161,7 +162,7 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
     co_return {};
   }
   const uint64_t sector_count =
-      std::min({divide_rounding_up(unit_count, superblock_.get_bits_per_bitmap_sector()),
+      std::min({divide_rounding_up(cursor.missing_count, superblock_.get_bits_per_bitmap_sector()),
                 summary.initialized_sector_count - sector_index, kMaxBitmapReadCount});
   std::vector<SectorPtr> loaded =
       CO_TRY(co_await group.load_verified_bitmaps(kind, sector_index, sector_count));
@@ -195,7 +196,8 @@ uint64_t GroupAllocator::get_claimable_count(GroupHeader& header, const Request&
   // Claims start at the lowest address, so the record that they leave is that of the copy.
   const uint64_t copy_count = request.kind == UnitKind::kRecord && header.has_copy ? 1 : 0;
   return free_count -
-         std::min(free_count, std::max(request.may_use_reserve ? 0 : reserve, copy_count));
+         std::min(free_count,
+                  std::max(request.may_use_reserve ? request.kept_count : reserve, copy_count));
 }
 
 // Reads the header without its lock, so the answer is a hint. A damaged one may have a copy.
@@ -246,34 +248,81 @@ Task<Result<uint64_t>> GroupAllocator::claim(Request request) {
   co_return 0;
 }
 
-Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const Request& request) {
-  LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
-  BitmapSummary& summary = group.header.get_summary(request.kind);
-  const uint64_t count = std::min(request.count, get_claimable_count(group.header, request));
+Task<Result<uint64_t>> GroupAllocator::count_free_withheld_blocks(LockedGroup& group,
+                                                                  const Quarantine& quarantine) {
+  const BlockNumber first_block = superblock_.get_first_unit(group.get_index(), UnitKind::kBlock);
+  const uint64_t bits_per_sector = superblock_.get_bits_per_bitmap_sector();
+  const uint64_t initialized_count =
+      group.header.get_summary(UnitKind::kBlock).initialized_sector_count;
   BitmapSectors sectors;
-  for (uint64_t claimed_count = 0; claimed_count < count;) {
-    if (summary.first_free_sector >= superblock_.get_bitmap_sector_count(request.kind)) {
-      co_return make_error(kErrorCorrupt, "the header counts {} free units that the bitmap lacks",
-                           summary.free_count);
-    }
-    if (!sectors.contains(summary.first_free_sector)) {
-      CO_TRY(co_await load_next_bitmaps(group, request.kind, count - claimed_count, sectors));
-    }
-    CO_TRY(co_await volume_.log.wait_for_capacity());
-    claimed_count += claim_from_sector(group, sectors.at(summary.first_free_sector), request,
-                                       count - claimed_count);
-    if (table_.get_header().entry_count > table_.get_capacity() / 4 && claimed_count > 0) {
-      co_return claimed_count;  // Fragments must not fill the slot table.
+  uint64_t free_count = 0;
+  for (uint64_t bit = 0, end = 0; bit < superblock_.blocks_per_group; bit = end) {
+    const WithholdingRun run =
+        find_withholding_run(quarantine, first_block + bit, superblock_.blocks_per_group - bit);
+    for (end = bit + run.block_count; run.is_withheld && bit < end; ++bit) {
+      SectorPtr& sector = sectors[bit / bits_per_sector];
+      if (!sector && bit / bits_per_sector < initialized_count) {
+        CO_TRY(co_await load_bitmap(group, UnitKind::kBlock, bit / bits_per_sector, sector));
+      }
+      free_count +=
+          sector && test_bit(sector->get_content().payload, bit % bits_per_sector) ? 0 : 1;
     }
   }
-  co_return count;
+  co_return free_count;
 }
 
-// `sector` is the first free sector of the bitmap.
-uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sector,
-                                           const Request& request, uint64_t max_count) {
+Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const Request& request) {
+  LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
+  const BitmapSummary& summary = group.header.get_summary(request.kind);
+  const std::shared_ptr<const View> view = volume_.view;
+  ClaimCursor cursor{view->quarantine, summary.first_free_sector};
+  uint64_t claimable_count = get_claimable_count(group.header, request);
+  const uint64_t withheld_count =
+      request.kind == UnitKind::kBlock
+          ? count_withheld_blocks(view->quarantine, superblock_.get_first_unit(index, request.kind),
+                                  superblock_.blocks_per_group)
+          : 0;
+  if (withheld_count > 0) {
+    cursor.sector_index = std::max(cursor.sector_index, sector_hints_[index]);
+    // The reserve must consist of blocks that a removal can write.
+    if (claimable_count < request.count + withheld_count) {
+      const uint64_t free_count =
+          CO_TRY(co_await count_free_withheld_blocks(group, view->quarantine));
+      claimable_count -= std::min(claimable_count, free_count);
+    }
+  }
+  const uint64_t count = cursor.missing_count = std::min(request.count, claimable_count);
+  BitmapSectors sectors;
+  for (bool has_wrapped = false; cursor.missing_count > 0;) {
+    if (cursor.sector_index >= superblock_.get_bitmap_sector_count(request.kind)) {
+      if (std::exchange(has_wrapped, true)) {
+        co_return make_error(kErrorCorrupt, "the header counts {} free units that the bitmap lacks",
+                             summary.free_count);
+      }
+      cursor.sector_index = summary.first_free_sector;
+      continue;
+    }
+    if (!sectors.contains(cursor.sector_index)) {
+      CO_TRY(co_await load_next_bitmaps(group, request.kind, cursor, sectors));
+    }
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    claim_from_sector(group, sectors.at(cursor.sector_index), request, cursor);
+    if (table_.get_header().entry_count > table_.get_capacity() / 4 &&
+        cursor.missing_count < count) {
+      break;  // Fragments must not fill the slot table.
+    }
+  }
+  if (withheld_count > 0) {
+    sector_hints_[index] = cursor.sector_index;
+  }
+  co_return count - cursor.missing_count;
+}
+
+// `sector` is that of `cursor`.
+void GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sector,
+                                       const Request& request, ClaimCursor& cursor) {
   BitmapSummary& summary = group.header.get_summary(request.kind);
-  const uint64_t first_bit = summary.first_free_sector * superblock_.get_bits_per_bitmap_sector();
+  const uint64_t first_bit = cursor.sector_index * superblock_.get_bits_per_bitmap_sector();
   const uint64_t first_unit =
       superblock_.get_first_unit(group.get_index(), request.kind) + first_bit;
   const uint64_t bit_count = std::min(superblock_.get_bits_per_bitmap_sector(),
@@ -282,26 +331,38 @@ uint64_t GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& 
   Bytes bitmap = sector->get_content().payload;
   bitmap.resize(superblock_.get_payload_capacity());
 
-  uint64_t claimed_count = 0;
+  bool has_skipped_blocks = cursor.sector_index != summary.first_free_sector;
   uint64_t bit = 0;
-  while (bit < bit_count && claimed_count < max_count && volume_.log.has_capacity()) {
-    const uint64_t max_length = is_block ? max_count - claimed_count : 1;
-    OwnedRange range{.first = first_unit + bit,
-                     .count = flip_run(bitmap, bit, std::min(bit_count, bit + max_length), false)};
-    bit += std::max<uint64_t>(range.count, 1);
-    if (range.count == 0) {
+  while (bit < bit_count && cursor.missing_count > 0 && volume_.log.has_capacity()) {
+    if (test_bit(bitmap, bit)) {
+      ++bit;
       continue;
     }
+    const WithholdingRun run =
+        is_block ? find_withholding_run(cursor.quarantine, first_unit + bit, bit_count - bit)
+                 : WithholdingRun{1};
+    if (run.is_withheld) {
+      has_skipped_blocks = true;
+      bit += run.block_count;
+      continue;
+    }
+    OwnedRange range{
+        .first = first_unit + bit,
+        .count =
+            flip_run(bitmap, bit, bit + std::min(run.block_count, cursor.missing_count), false)};
     range.position = table_.insert(is_block ? SlotEntry{SlotEntryKind::kFreeBlocks, range.first,
                                                         static_cast<uint32_t>(range.count)}
                                             : SlotEntry{SlotEntryKind::kFreeRecord, range.first});
-    claimed_count += range.count;
+    bit += range.count;
+    cursor.missing_count -= range.count;
+    summary.free_count -= range.count;
     request.accept_range(range);
   }
-  summary.free_count -= claimed_count;
-  summary.first_free_sector += bit == bit_count ? 1 : 0;
+  if (bit == bit_count) {
+    ++cursor.sector_index;
+    summary.first_free_sector += has_skipped_blocks ? 0 : 1;
+  }
   update_bitmap(group, request.kind, sector, std::move(bitmap));
-  return claimed_count;
 }
 
 Task<Result<>> GroupAllocator::release(UnitKind kind, const std::vector<OwnedRange>& ranges,

@@ -21,6 +21,7 @@ class GroupAllocator : private LockHooks {
     UnitKind kind = UnitKind::kBlock;
     uint64_t count = 0;
     bool may_use_reserve = false;
+    uint64_t kept_count = 0;  // With `may_use_reserve`: what it leaves in each group.
     // Receives each range in the step that enters it in the slot table. Records come one by one.
     std::function<void(OwnedRange)> accept_range;
   };
@@ -28,7 +29,7 @@ class GroupAllocator : private LockHooks {
   GroupAllocator(Volume& volume, SlotTable& table);
 
   // Claims up to `request.count` units from one group, lowest address first. Returns their number,
-  // which is 0 if no group header on the disk shows a free unit.
+  // which is 0 if no group header on the disk shows a free unit. Skips withheld blocks.
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
   // units. The ranges of a damaged group stay in the slot table. So do those of a group that cannot
@@ -48,6 +49,13 @@ class GroupAllocator : private LockHooks {
     Buffer content;
   };
 
+  // The state of one claim from one group.
+  struct ClaimCursor {
+    const Quarantine& quarantine;
+    uint64_t sector_index = 0;  // Of the bitmap.
+    uint64_t missing_count = 0;
+  };
+
   // Bitmap sectors by their index in the bitmap.
   using BitmapSectors = std::map<uint64_t, SectorPtr>;
 
@@ -57,7 +65,7 @@ class GroupAllocator : private LockHooks {
   Task<Result<>> load_bitmap(const LockedGroup& group, UnitKind kind, uint64_t sector_index,
                              SectorPtr& sector);
   Task<Result<uint64_t>> read_stale_version(GroupIndex group, UnitKind kind, uint64_t sector_index);
-  Task<Result<>> load_next_bitmaps(LockedGroup& group, UnitKind kind, uint64_t unit_count,
+  Task<Result<>> load_next_bitmaps(LockedGroup& group, UnitKind kind, const ClaimCursor& cursor,
                                    BitmapSectors& sectors);
   void update_bitmap(LockedGroup& group, UnitKind kind, const SectorPtr& sector, Bytes bitmap);
   void store_header(LockedGroup& group);
@@ -67,8 +75,10 @@ class GroupAllocator : private LockHooks {
   Task<Result<>> probe_group(GroupIndex index, const Request& request,
                              std::set<GroupIndex>& candidates);
   Task<Result<uint64_t>> claim_from_group(GroupIndex index, const Request& request);
-  uint64_t claim_from_sector(LockedGroup& group, const SectorPtr& sector, const Request& request,
-                             uint64_t max_count);
+  Task<Result<uint64_t>> count_free_withheld_blocks(LockedGroup& group,
+                                                    const Quarantine& quarantine);
+  void claim_from_sector(LockedGroup& group, const SectorPtr& sector, const Request& request,
+                         ClaimCursor& cursor);
   // These two remove each range from `ranges` that the pool must not get back.
   Task<Result<>> release_unless_damaged(GroupIndex index, UnitKind kind,
                                         std::deque<OwnedRange>& ranges);
@@ -81,6 +91,8 @@ class GroupAllocator : private LockHooks {
   SlotTable& table_;
   GroupIndex home_group_;                 // Tried first, so that freed space is reused.
   std::array<GroupIndex, 2> last_group_;  // By UnitKind: the group of the last claim.
+  // Where the last claim ended in each group whose first free blocks are withheld.
+  std::map<GroupIndex, uint64_t> sector_hints_;
   std::map<GroupIndex, std::set<uint64_t>> updated_offsets_;
   uint64_t initialization_sequence_ = 0;  // Of the last first version of a bitmap sector.
   std::array<ReadAheadWindow, 2> uninitialized_bitmaps_;  // By UnitKind.

@@ -80,11 +80,12 @@ void SlotAdopter::take_entry(TablePosition position) {
     pending_names_.claim_spare_records();
   } else if (entry.kind == SlotEntryKind::kOrphan || entry.kind == SlotEntryKind::kTruncation) {
     orphans_.adopt(position);
+  } else if (entry.kind == SlotEntryKind::kWriteTarget) {
+    table_.erase(position);
   }
 }
 
 void SlotAdopter::handle_view_change() {
-  space_.get_blocks().apply_view(*volume_.view);
   space_.get_grace_period().apply_view(volume_.view);
   is_scan_due_ = true;
   view_changed_.notify_all();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "fs/space/slot_repair.h"
 #include "runtime/combinators.h"
 
@@ -50,18 +51,38 @@ Task<Result<>> SlotTable::load() {
   for (const TableSector& sector : sectors_) {
     sector.update_retention();
   }
-  const std::vector<TablePosition> positions = list_positions();
-  orphan_count_ =
-      std::ranges::count(positions, SlotEntryKind::kOrphan,
-                         [this](TablePosition position) { return get_entry(position).kind; });
-  if (const size_t count = positions.size(); count != header_.entry_count) {
-    log_error("the table of slot {} has {} entries, but its header counts {}; run fsck", slot_,
-              count, header_.entry_count);
-    modify_header().entry_count = count;
+  TableSummary summary;
+  for (const TablePosition position : list_positions()) {
+    summary.add_entry(get_entry(position));
+    orphan_count_ += get_entry(position).kind == SlotEntryKind::kOrphan ? 1 : 0;
+  }
+  checksum_ = summary.checksum;
+  if (const Result<> result = summary.check_header(header_); !result) {
+    count_probe("fs.slot_table_mismatch");
+    log_error("the unused space of slot {} stays allocated until `rollfs fsck --repair`: {}", slot_,
+              result.error().message);
+    CO_TRY(co_await drop_unused_units());
   }
   if (header_.cached_block_count != 0) {
     modify_header().cached_block_count = 0;  // That cache ended with the previous member.
   }
+  co_return {};
+}
+
+// Any sector may be the stale one, and list units that files own by now. The users of the other
+// kinds of entries verify them against the records that they name.
+Task<Result<>> SlotTable::drop_unused_units() {
+  const std::vector<TablePosition> positions = list_positions();
+  // The count stays wrong until the last transaction, so that a load after a crash continues.
+  modify_header().entry_count = positions.size() + 1;
+  for (const TablePosition position : positions) {
+    CO_TRY(co_await volume_.log.wait_for_capacity());
+    const SlotEntryKind kind = get_entry(position).kind;
+    if (kind == SlotEntryKind::kFreeBlocks || kind == SlotEntryKind::kFreeRecord) {
+      erase(position);
+    }
+  }
+  --modify_header().entry_count;
   co_return {};
 }
 
@@ -203,7 +224,9 @@ void SlotTable::replace(TablePosition position, const SlotEntry& entry) {
   const SlotEntry previous = std::exchange(sector.entries[position % entries_per_sector_], entry);
   orphan_count_ += entry.kind == SlotEntryKind::kOrphan ? 1 : 0;
   orphan_count_ -= previous.kind == SlotEntryKind::kOrphan ? 1 : 0;
+  checksum_ += compute_entry_hash(entry) - compute_entry_hash(previous);
   volume_.log.mark_dirty(sector);
+  volume_.log.mark_dirty(*this);
 }
 
 void SlotTable::erase(TablePosition position) {
@@ -310,6 +333,7 @@ void SlotTable::serialize_all() {
 }
 
 void SlotTable::serialize() {
+  header_.table_checksum = volume_.has_format_2() ? checksum_ : 0;
   volume_.log.update_sector(header_sector_, MetadataType::kSlotHeader, encode_slot_header(header_));
 }
 

@@ -85,6 +85,7 @@ class SlotTable : private Serializable {
                         std::vector<SlotEntry> entries);
   Task<Result<>> read_sectors();
   Task<Result<>> load_extensions();
+  Task<Result<>> drop_unused_units();
   TablePosition take_empty_position();
   [[nodiscard]] TablePosition resolve_position(TablePosition position) const;
 
@@ -106,6 +107,7 @@ class SlotTable : private Serializable {
   std::map<TablePosition, TablePosition>
       moved_positions_;  // From removed extensions to `sectors_`.
   size_t orphan_count_ = 0;
+  uint64_t checksum_ = 0;  // Also in format 1, whose header does not store it.
   WaitQueue extension_demand_;
   // Lowest first, which keeps the changes of one transaction in few sectors.
   std::priority_queue<TablePosition, std::vector<TablePosition>, std::greater<>> empty_positions_;

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "fs/space/slot_repair.h"
+#include "fs/space/withheld_blocks.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
@@ -25,9 +26,12 @@ constexpr uint64_t kMaxOverwriteCount =
     (Filesystem::kMaxTransferSize / kBlockSize) + 1 + kOverwriteMetadataCount;
 // Other operations can hold blocks of the reserve, and so can the table of a failed node.
 constexpr Duration kBorrowTimeout = 30s;
+// The same while blocks that count as free may be withheld, for which no call can wait.
+constexpr Duration kQuarantineBorrowTimeout = 3s;
 constexpr Duration kBorrowRetryInterval = 50ms;
 constexpr Duration kFullHintDuration = 1s;
 constexpr Duration kShortageDuration = 60s;
+constexpr Duration kIdlePoolTimeout = 250ms;
 constexpr Duration kUsageCheckInterval = 10s;
 // Orphans that nobody holds are freed within this time, also during a recovery.
 constexpr Duration kMaxCongestionDuration = 60s;
@@ -414,18 +418,14 @@ Task<Result<>> SpaceManager::return_reserve() {
 // space lock.
 Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
                                              SpacePriority priority) {
-  const TimePoint borrow_deadline = volume_.get_loop().get_time() + kBorrowTimeout;
+  const TimePoint borrow_deadline =
+      volume_.get_loop().get_time() +
+      (volume_.view->quarantine.is_empty() ? kBorrowTimeout : kQuarantineBorrowTimeout);
   std::optional<TimePoint> deadline;
   while (true) {
-    const bool was_withholding = blocks_.get_withheld_blocks().is_withholding();
     Result<LockGuard> guard = co_await try_refill(kind, count, priority);
     if (guard || guard.error().code != ENOSPC) {
       co_return guard;
-    }
-    if (kind == UnitKind::kBlock &&
-        (was_withholding || blocks_.get_withheld_blocks().is_withholding())) {
-      co_await blocks_.use_withheld_blocks();
-      continue;
     }
     if (priority >= SpacePriority::kRemoval && volume_.get_loop().get_time() < borrow_deadline) {
       const int64_t free_count = CO_TRY(co_await read_free_block_count());
@@ -484,8 +484,10 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
       CO_TRY(co_await volume_.log.wait_for_capacity());
       handle_recall();
     }
-    bool is_available = CO_TRY(
-        co_await claim_until_available(kind, count, may_use_reserve && holds_group_reserve_));
+    // A failure withholds the pools, so together they must leave enough for a removal.
+    const uint64_t kept_count = mode == LockMode::kExclusive ? 0 : kMetadataBlockCount;
+    bool is_available = CO_TRY(co_await claim_until_available(
+        kind, count, may_use_reserve && holds_group_reserve_, kept_count));
     // The commit also ends the reservations of changed buckets and extent nodes.
     if (!is_available && (blocks_.get_quarantined_count() > 0 || mode == LockMode::kExclusive)) {
       CO_TRY(co_await volume_.log.checkpoint());
@@ -496,8 +498,9 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
     }
     if (!is_available && may_use_reserve) {
       count_probe("fs.group_reserve_used");
+      shortage_expiry_ = volume_.get_loop().get_time() + kShortageDuration;
       holds_group_reserve_ = true;
-      is_available = CO_TRY(co_await claim_until_available(kind, count, true));
+      is_available = CO_TRY(co_await claim_until_available(kind, count, true, kept_count));
     }
     if (is_available) {
       co_return space_guard;
@@ -513,12 +516,13 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
 }
 
 Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t count,
-                                                       bool may_use_reserve) {
+                                                       bool may_use_reserve, uint64_t kept_count) {
   while (!has_units(kind, count)) {
     Result<uint64_t> result;
     if (kind == UnitKind::kBlock) {
-      result = co_await claim_blocks(may_use_reserve ? count : std::max(count, block_batch_size_),
-                                     may_use_reserve);
+      result = co_await claim_blocks(
+          may_use_reserve ? count - count_units(kind) : std::max(count, block_batch_size_),
+          may_use_reserve, kept_count);
       if (result.value_or(0) > 0) {
         CO_TRY(co_await volume_.log.commit());
       }
@@ -540,13 +544,13 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
 
 // Copy-on-write takes a block from the reserve of one group and frees one in another. Growth would
 // drain the reserve through such blocks, unless it also respected the total of the volume.
-Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_reserve) {
+Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_reserve,
+                                                  uint64_t kept_count) {
   if (!may_use_reserve && (volume_.get_loop().get_time() >= next_usage_check_ ||
                            grace_period_.get_claimed_block_count() > 0)) {
     const int64_t free_count = CO_TRY(co_await read_unclaimed_block_count());
     const auto pool_count =
-        static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count() +
-                             blocks_.count_withheld_blocks());
+        static_cast<int64_t>(blocks_.get_available_count() + blocks_.get_quarantined_count());
     count = std::min<uint64_t>(count, std::max<int64_t>(free_count - pool_count, 0));
     if (std::cmp_greater(free_count, count + get_unreserved_block_count(volume_.superblock) / 16)) {
       next_usage_check_ = volume_.get_loop().get_time() + kUsageCheckInterval;
@@ -558,6 +562,7 @@ Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_r
   Result<uint64_t> claimed_count = co_await groups_.claim(
       {.count = count,
        .may_use_reserve = may_use_reserve,
+       .kept_count = kept_count,
        .accept_range = [this](OwnedRange range) { blocks_.add_claimed(range); }});
   if (claimed_count.value_or(0) < count) {
     next_usage_check_ = TimePoint::min();
@@ -578,13 +583,19 @@ Task<Result<int64_t>> SpaceManager::read_free_block_count() {
 
 Task<Result<int64_t>> SpaceManager::read_unclaimed_block_count() {
   const int64_t free_count = CO_TRY(co_await read_free_block_count());
-  co_return free_count - static_cast<int64_t>(grace_period_.get_claimed_block_count());
+  uint64_t claimed_count = grace_period_.get_claimed_block_count();
+  if (claimed_count > 0) {  // Withheld blocks count as free, but cannot serve a claim.
+    const BlockNumber first = volume_.superblock.get_group_offset(0) / kBlockSize;
+    claimed_count += count_withheld_blocks(volume_.view->quarantine, first,
+                                           (volume_.superblock.volume_size / kBlockSize) - first);
+  }
+  co_return free_count - static_cast<int64_t>(claimed_count);
 }
 
 Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_fragment_count) {
   CO_TRY(co_await volume_.log.wait_for_capacity());
   std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
-  if (ranges.empty() && keep_count == 0) {
+  if (ranges.empty()) {
     ranges = blocks_.withdraw_withheld();
   }
   CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges,
@@ -656,6 +667,7 @@ bool SpaceManager::is_low(UnitKind kind) {
 bool SpaceManager::has_surplus() {
   return blocks_.get_available_count() > block_batch_size_ * kMaxBatchesPerPool ||
          (blocks_.get_fragment_count() > kMaxFragmentCount && blocks_.get_available_count() > 0) ||
+         blocks_.has_withheld_ranges() ||
          records_.get_count() > record_batch_size_ * kMaxBatchesPerPool;
 }
 
@@ -699,6 +711,12 @@ Task<> SpaceManager::run_maintenance() {
         }
         co_await sleep_for(volume_.get_loop(), 1s);
       }
+    } else if (is_short_of_space() &&
+               (has_units(UnitKind::kBlock, 1) || blocks_.get_quarantined_count() > 0)) {
+      // A failure of this node would withhold what may be the last free blocks.
+      const bool is_active =
+          co_await maintenance_wakeup_.wait_until(volume_.get_loop().get_time() + kIdlePoolTimeout);
+      is_return_requested_ |= !is_active;
     } else if (blocks_.get_quarantined_count() > 0) {
       co_await maintenance_wakeup_.wait_until(volume_.get_loop().get_time() + 500ms);
     } else {

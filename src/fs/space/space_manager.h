@@ -127,8 +127,10 @@ class SpaceManager : private LockHooks {
   // Follows an attempt that found too little space, and returns whether to repeat it. The first
   // call sets `deadline`.
   Task<bool> wait_for_recovered_space(std::optional<TimePoint>& deadline);
-  Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve);
-  Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve);
+  Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve,
+                                           uint64_t kept_count = 0);
+  Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve,
+                                      uint64_t kept_count = 0);
   Task<Result<int64_t>> read_free_block_count();
   Task<Result<int64_t>> read_unclaimed_block_count();  // Less what absent mounts need.
 

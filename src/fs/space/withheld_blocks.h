@@ -1,46 +1,41 @@
-// Decides which unused blocks must stay unused, because a late write may land in them.
+// Tells which blocks must not be written, because a late write may land in them.
 #pragma once
 
-#include <map>
-
+#include "format/quarantine.h"
 #include "format/superblock.h"
-#include "format/view.h"
-#include "runtime/event_loop.h"
-#include "runtime/task.h"
 
 namespace rollfs {
 
-class WithheldBlocks {
- public:
-  WithheldBlocks(EventLoop& loop, const Superblock& superblock)
-      : loop_(loop), superblock_(superblock) {}
-
-  // Returns true if the ranges differ from those of the previous view.
-  bool apply_view(const View& view);
-
-  [[nodiscard]] bool is_withholding() const {
-    return !ranges_.empty() && loop_.get_time() >= shortage_expiry_;
-  }
-  // Returns the withheld ranges that overlap `range`.
-  [[nodiscard]] std::span<const WithheldRange> find_ranges(DiskRange range) const {
-    return is_withholding() ? find_overlaps(ranges_, range) : std::span<const WithheldRange>();
-  }
-
-  // Returns once the writes that the ranges expect are kMinQuarantineDuration old.
-  Task<> wait_for_min_duration() const;
-  // For a volume without other free blocks: waits as above, and then withholds nothing for a while.
-  Task<> start_shortage();
-
- private:
-  // Returns a time after the issue of the writes for which `view` withholds new ranges.
-  TimePoint estimate_write_time(const View& view);
-
-  EventLoop& loop_;
-  const Superblock& superblock_;
-  std::map<NodeId, TimePoint> eviction_times_;  // Of the pending recoveries.
-  std::vector<WithheldRange> ranges_;
-  TimePoint min_duration_end_ = TimePoint::min();
-  TimePoint shortage_expiry_ = TimePoint::min();
+// Consecutive blocks, of which all or none are withheld.
+struct WithholdingRun {
+  uint64_t block_count = 0;
+  bool is_withheld = false;
 };
+
+// Returns a run of between 1 and `max_count` blocks from `first`.
+inline WithholdingRun find_withholding_run(const Quarantine& quarantine, BlockNumber first,
+                                           uint64_t max_count) {
+  const std::span<const WithheldRange> ranges =
+      find_overlaps(quarantine.withheld_ranges, {first * kBlockSize, max_count * kBlockSize});
+  if (ranges.empty()) {
+    return {max_count, false};
+  }
+  if (const BlockNumber begin = ranges.front().offset / kBlockSize; first < begin) {
+    return {begin - first, false};
+  }
+  return {std::min(max_count, divide_rounding_up(ranges.front().get_end(), kBlockSize) - first),
+          true};
+}
+
+inline uint64_t count_withheld_blocks(const Quarantine& quarantine, BlockNumber first,
+                                      uint64_t count) {
+  uint64_t withheld_count = 0;
+  for (const BlockNumber end = first + count; first < end;) {
+    const WithholdingRun run = find_withholding_run(quarantine, first, end - first);
+    withheld_count += run.is_withheld ? run.block_count : 0;
+    first += run.block_count;
+  }
+  return withheld_count;
+}
 
 }  // namespace rollfs

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "disk/zero_filling_read.h"
 #include "membership/quarantine/transition.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
@@ -12,6 +13,8 @@ namespace {
 // A successor of the keeper extends the quarantines by at most this.
 constexpr Duration kClockCommitInterval = 5min;
 constexpr int kImmediateAttemptCount = 3;
+// The first round moves the redirections home, and the second one frees their spare space.
+constexpr int kEndingRoundCount = 2;
 
 }  // namespace
 
@@ -22,9 +25,9 @@ QuarantineKeeper::QuarantineKeeper(EventLoop& loop, BlockDevice& disk, const Sup
   tasks_.spawn(run_clock());
 }
 
-Task<> QuarantineKeeper::execute_request(QuarantineRequest request, TimePoint write_time) {
+Task<> QuarantineKeeper::execute_request(QuarantineRequest request) {
   const auto pending = std::make_shared<PendingRequest>(
-      PendingRequest{std::move(request), write_time + kMinQuarantineDuration});
+      PendingRequest{std::move(request), get_quarantine_time() + kQuarantineDuration});
   requests_.push_back(pending);
   work_arrived_.notify_all();
   while (!pending->is_complete) {
@@ -38,11 +41,11 @@ Task<> QuarantineKeeper::run() {
     co_await callbacks_.commit_change([](View& next) { finish_moves(next, {{0, UINT64_MAX}}); });
   }
   while (true) {
-    const Batch batch = list_due_requests();
-    if (batch.empty() && !is_release_due()) {
+    if (!is_round_due()) {
       co_await work_arrived_.wait();
       continue;
     }
+    const Batch batch = requests_;
     const std::vector<DiskRange> failed_ranges = co_await run_round(batch);
     for (const auto& request : batch) {
       record_attempt(*request, failed_ranges);
@@ -55,35 +58,33 @@ Task<> QuarantineKeeper::run() {
 Task<> QuarantineKeeper::run_clock() {
   while (true) {
     co_await sleep_for(loop_, 1s);
-    if (!callbacks_.get_view().quarantine.is_empty() && callbacks_.is_disk_working()) {
+    if ((!callbacks_.get_view().quarantine.is_empty() || !requests_.empty()) &&
+        callbacks_.is_disk_working()) {
       ++uncommitted_time_;
     }
     work_arrived_.notify_all();
   }
 }
 
-QuarantineKeeper::Batch QuarantineKeeper::list_due_requests() const {
-  Batch batch = requests_;
-  std::erase_if(batch, [this](const auto& request) {
-    return request->attempt_count >= kImmediateAttemptCount && loop_.get_time() < request->deadline;
-  });
-  return batch;
+std::chrono::seconds QuarantineKeeper::get_quarantine_time() const {
+  return callbacks_.get_view().quarantine.time + uncommitted_time_;
 }
 
-bool QuarantineKeeper::is_release_due() const {
-  if (callbacks_.get_view().quarantine.is_empty()) {
-    return false;
-  }
-  View next = callbacks_.get_view();
-  next.quarantine.time += uncommitted_time_;
-  const Quarantine unchanged = next.quarantine;
-  release_expired_entries(next);
-  return (may_shorten() && release_excess_entries(next, superblock_)) ||
-         next.quarantine != unchanged || uncommitted_time_ >= kClockCommitInterval;
+bool QuarantineKeeper::is_round_due() const {
+  const Quarantine& quarantine = callbacks_.get_view().quarantine;
+  const std::chrono::seconds time = get_quarantine_time();
+  const auto is_due = [&](const auto& request) {
+    return request->retry_time <= loop_.get_time() || request->expiry <= time;
+  };
+  const auto has_expired = [&](const auto& entry) {
+    return entry.start_time + kQuarantineDuration <= time;
+  };
+  return std::ranges::any_of(requests_, is_due) ||
+         std::ranges::any_of(quarantine.withheld_ranges, has_expired) ||
+         std::ranges::any_of(quarantine.redirections, has_expired) ||
+         (quarantine.is_exhausted && requests_.empty()) ||
+         uncommitted_time_ >= kClockCommitInterval;
 }
-
-// The spare space that one shortening abandons is free after the next one.
-bool QuarantineKeeper::may_shorten() const { return loop_.get_time() >= next_shortening_time_; }
 
 Task<std::vector<DiskRange>> QuarantineKeeper::run_round(const Batch& batch) {
   std::vector<DiskRange> failed_ranges;
@@ -110,6 +111,9 @@ std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& ba
     return {};
   }
   next.quarantine.time += std::exchange(uncommitted_time_, {});
+  if (std::ranges::any_of(batch, [](const auto& request) { return request->remainder.ends_all; })) {
+    next.quarantine.time += kQuarantineDuration;
+  }
   std::vector<DiskRange> withheld_ranges;
   std::vector<DiskRange> redirected_ranges;
   for (const auto& request : batch) {
@@ -121,19 +125,21 @@ std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& ba
       start_redirections(next, superblock_, merge_ranges(std::move(redirected_ranges)));
 
   release_expired_entries(next);
-  if (may_shorten() && release_excess_entries(next, superblock_)) {
-    count_probe("quarantine.shortened");
-    log_warning("view {} ends the oldest quarantines early, since spare space is short",
-                next.epoch);
-    next_shortening_time_ = loop_.get_time() + kMinQuarantineDuration;
+  if (!remainder.empty() && !next.quarantine.is_exhausted) {
+    count_probe("quarantine.exhausted");
+    log_error(
+        "no spare space is left for {} ranges, so a replay or a write waits for up to {} minutes; "
+        "see `rollfs node end-quarantine --help`",
+        remainder.size(), kQuarantineDuration / 1min);
   }
+  next.quarantine.is_exhausted = !remainder.empty();
   return remainder;
 }
 
 // A copy that may have been repeated has made its destination useless.
 Task<Result<>> QuarantineKeeper::copy_range(Redirection move,
                                             std::vector<DiskRange>& failed_ranges) {
-  const Result<Buffer> content = co_await disk_.read(move.location, move.size);
+  const Result<Buffer> content = co_await read_or_zero_fill(disk_, move.location, move.size);
   const TimePoint issue_time = loop_.get_time();
   if (!content || !co_await disk_.write(move.destination, {*content}, Durability::kDurable) ||
       disk_.may_have_repeated_write(issue_time)) {
@@ -149,14 +155,15 @@ void QuarantineKeeper::record_attempt(PendingRequest& request,
   for (const DiskRange& range : request.remainder.redirected_ranges) {
     std::ranges::copy(find_overlaps(failed_ranges, range), std::back_inserter(remainder));
   }
-  request.remainder = {.redirected_ranges = merge_ranges(std::move(remainder))};
-  const size_t range_count = request.remainder.redirected_ranges.size();
-  request.is_complete = range_count == 0 || ++request.attempt_count > kImmediateAttemptCount;
-  if (request.is_complete && range_count > 0) {
-    count_probe("quarantine.range_not_moved");
-    log_warning("cannot redirect {} ranges, so a late write to them was tolerated for only {} s",
-                range_count, kMinQuarantineDuration.count());
-  }
+  request.remainder.withheld_ranges.clear();
+  request.remainder.redirected_ranges = merge_ranges(std::move(remainder));
+  ++request.attempt_count;
+  // Each failed copy costs spare space, so the delay grows.
+  request.retry_time =
+      loop_.get_time() + ((request.attempt_count - kImmediateAttemptCount) * 250ms);
+  request.is_complete = request.remainder.ends_all ? request.attempt_count == kEndingRoundCount
+                                                   : request.remainder.redirected_ranges.empty() ||
+                                                         request.expiry <= get_quarantine_time();
 }
 
 }  // namespace rollfs

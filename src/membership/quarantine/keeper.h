@@ -27,13 +27,14 @@ class QuarantineKeeper {
                    Callbacks callbacks);
 
   // Returns once every member respects the quarantine of the ranges. For those that cannot be
-  // moved, it instead waits until kMinQuarantineDuration after `write_time`, their last issue.
-  Task<> execute_request(QuarantineRequest request, TimePoint write_time);
+  // moved, it instead waits for kQuarantineDuration.
+  Task<> execute_request(QuarantineRequest request);
 
  private:
   struct PendingRequest {
     QuarantineRequest remainder;
-    TimePoint deadline;
+    std::chrono::seconds expiry;  // Compare with get_quarantine_time().
+    TimePoint retry_time = TimePoint::min();
     int attempt_count = 0;
     bool is_complete = false;
   };
@@ -41,9 +42,8 @@ class QuarantineKeeper {
 
   Task<> run();
   Task<> run_clock();
-  [[nodiscard]] Batch list_due_requests() const;
-  [[nodiscard]] bool is_release_due() const;
-  [[nodiscard]] bool may_shorten() const;
+  [[nodiscard]] std::chrono::seconds get_quarantine_time() const;
+  [[nodiscard]] bool is_round_due() const;
   // These two return the ranges that were to be redirected, and are not.
   Task<std::vector<DiskRange>> run_round(const Batch& batch);
   std::vector<DiskRange> start_round(View& next, const Batch& batch);
@@ -56,7 +56,6 @@ class QuarantineKeeper {
   Callbacks callbacks_;
   Batch requests_;
   std::chrono::seconds uncommitted_time_{};  // By which Quarantine::time is behind.
-  TimePoint next_shortening_time_ = TimePoint::min();
   WaitQueue work_arrived_;
   WaitQueue round_finished_;
   TaskScope tasks_{loop_};

@@ -39,7 +39,7 @@ void QuarantineServer::handle_message(NodeId sender, const QuarantineConfirmatio
 
 Task<> QuarantineServer::answer_request(NodeId sender, QuarantineRequest request) {
   const uint64_t id = request.id;
-  co_await keeper_.execute_request(std::move(request), context_.loop.get_time());
+  co_await keeper_.execute_request(std::move(request));
   running_request_ids_.erase(id);
   const View& view = *member_.get_view();
   if (view.find_member(sender) != nullptr && has_feature(view.active_version, kQuarantineFeature)) {

@@ -1,8 +1,5 @@
 #include "membership/quarantine/transition.h"
 
-#include <map>
-#include <numeric>
-
 #include "format/view_codec.h"
 
 namespace rollfs {
@@ -10,14 +7,18 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr size_t kMaxEntryCount = 4096;  // Of each list.
 constexpr uint64_t kMaxSmallGapSize = kMiB;
+// Sectors are redirected together with the gap between them, if that is at most this part of the
+// spare region.
+constexpr uint64_t kSpareSizePerGapByte = 8192;
+// The shares of the two lists in the rest of the view record. New members need the remainder.
+constexpr size_t kWithheldEighths = 1;
+constexpr size_t kRedirectionEighths = 5;
 
-// The two lists take at most half of the rest of the view record.
-size_t get_max_entry_count(const View& view) {
+size_t get_max_entry_count(const View& view, size_t eighths) {
   const size_t used_size = get_max_view_record_size(view) - get_encoded_size(view.quarantine);
   const size_t free_size = kViewCopySize - std::min(used_size, kViewCopySize);
-  return std::clamp<size_t>(free_size / 4 / kMaxQuarantineEntrySize, 1, kMaxEntryCount);
+  return std::max<size_t>(free_size * eighths / 8 / kMaxQuarantineEntrySize, 1);
 }
 
 // Members take the last quarter of the slots only when no other one is free.
@@ -94,39 +95,29 @@ void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count, uint64_t ma
   });
 }
 
-using UsageByStartTime = std::map<seconds, uint64_t, std::greater<>>;
-
-// Returns the start time up to which entries must go, to leave at most `max_usage`.
-seconds find_excess_time(const UsageByStartTime& usages, uint64_t max_usage) {
-  uint64_t total_usage = 0;
-  for (const auto& [start_time, usage] : usages) {
-    total_usage += usage;
-    if (total_usage > max_usage) {
-      return start_time;
+// The records of one pool are close together, so this saves most entries of the view. Outside the
+// groups, a gap could contain a superblock or spare space.
+std::vector<DiskRange> join_close_ranges(std::span<const DiskRange> ranges,
+                                         const Superblock& superblock) {
+  std::vector<DiskRange> joined;
+  for (const DiskRange& range : ranges) {
+    if (!joined.empty() && joined.back().offset >= superblock.get_group_offset(0) &&
+        range.offset - joined.back().get_end() <= superblock.spare_size / kSpareSizePerGapByte) {
+      joined.back().size = range.get_end() - joined.back().offset;
+    } else {
+      joined.push_back(range);
     }
   }
-  return seconds::min();
-}
-
-void start_moves_home(Quarantine& quarantine, seconds release_time) {
-  for (Redirection& redirection : quarantine.redirections) {
-    if (redirection.start_time <= release_time) {
-      redirection.destination = redirection.offset;
-    }
-  }
-}
-
-// True if the next member needs a slot whose table is in use as spare space.
-bool is_blocking_admission(const View& view, const Superblock& superblock) {
-  const SlotIndex slot = get_first_spare_slot(view, superblock);
-  return view.members.size() == slot && slot < superblock.slot_count &&
-         !choose_slot(view, superblock, {&slot, 1});
+  return joined;
 }
 
 }  // namespace
 
 std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock) {
   std::vector<DiskRange> areas;
+  for (uint64_t position = 0; position < superblock.spare_size; position += kMiB) {
+    areas.push_back({superblock.get_spare_offset() + position, kMiB});
+  }
   const uint64_t padding_offset = superblock.get_slot_header_offset(superblock.slot_count);
   if (const uint64_t end = superblock.get_backup_offset().value_or(0); padding_offset < end) {
     areas.push_back({padding_offset, end - padding_offset});
@@ -138,7 +129,7 @@ std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& supe
 }
 
 void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
-  const size_t max_count = get_max_entry_count(next);
+  const size_t max_count = get_max_entry_count(next, kWithheldEighths);
   std::vector<WithheldRange>& withheld = next.quarantine.withheld_ranges;
   for (const DiskRange& range : ranges) {
     withheld.push_back({range, next.quarantine.time});
@@ -148,19 +139,19 @@ void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
     return left.get_end() > right.offset ||
            (left.get_end() == right.offset && left.start_time == right.start_time);
   });
-  // The pool of one node can have hundreds of fragments, which would soon force an early release.
+  // The pool of one node can have hundreds of fragments, which would soon force large gaps.
   fill_gaps(withheld, divide_rounding_up(max_count, 4), kMaxSmallGapSize);
   fill_gaps(withheld, max_count, UINT64_MAX);
 }
 
 std::vector<DiskRange> start_redirections(View& next, const Superblock& superblock,
                                           std::span<const DiskRange> ranges) {
-  const size_t max_count = get_max_entry_count(next);
+  const size_t max_count = get_max_entry_count(next, kRedirectionEighths);
   std::vector<Redirection>& redirections = next.quarantine.redirections;
   SpareAllocator allocator(next, superblock);
   std::vector<Redirection> added;
   std::vector<DiskRange> remainder;
-  for (const DiskRange& range : ranges) {
+  for (const DiskRange& range : join_close_ranges(ranges, superblock)) {
     for (const Redirection& overlap : find_overlaps(redirections, range)) {
       Redirection& redirection = redirections[&overlap - redirections.data()];
       redirection.start_time = next.quarantine.time;
@@ -193,43 +184,11 @@ void release_expired_entries(View& next) {
   const seconds release_time = next.quarantine.time - kQuarantineDuration;
   std::erase_if(next.quarantine.withheld_ranges,
                 [&](const WithheldRange& range) { return range.start_time <= release_time; });
-  start_moves_home(next.quarantine, release_time);
-}
-
-bool release_excess_entries(View& next, const Superblock& superblock) {
-  const Quarantine previous = next.quarantine;
-  const std::vector<DiskRange> areas = merge_ranges(list_spare_areas(next, superblock));
-  const auto is_spare = [&](const DiskRange& range) {
-    return !find_overlaps(areas, range).empty();
-  };
-  UsageByStartTime withheld_counts;
-  UsageByStartTime redirection_counts;
-  UsageByStartTime spare_sizes;
-  for (const WithheldRange& range : previous.withheld_ranges) {
-    ++withheld_counts[range.start_time];
-    spare_sizes[range.start_time] += is_spare(range) ? range.size : 0;
+  for (Redirection& redirection : next.quarantine.redirections) {
+    if (redirection.start_time <= release_time && !redirection.is_moving()) {
+      redirection.destination = redirection.offset;
+    }
   }
-  for (const Redirection& redirection : previous.redirections) {
-    ++redirection_counts[redirection.start_time];
-    spare_sizes[redirection.start_time] += redirection.size;
-  }
-  const uint64_t spare_size = std::transform_reduce(areas.begin(), areas.end(), uint64_t{0},
-                                                    std::plus(), std::mem_fn(&DiskRange::size));
-  const auto choose_release_time = [&](const UsageByStartTime& usages, uint64_t capacity) {
-    // The times are rounded down.
-    return std::min(find_excess_time(usages, capacity / 2),
-                    previous.time - kMinQuarantineDuration - 1s);
-  };
-  const size_t max_count = get_max_entry_count(next);
-  const seconds spare_time =
-      choose_release_time(spare_sizes, is_blocking_admission(next, superblock) ? 0 : spare_size);
-  const seconds withheld_time = choose_release_time(withheld_counts, max_count);
-  std::erase_if(next.quarantine.withheld_ranges, [&](const WithheldRange& range) {
-    return range.start_time <= withheld_time || (range.start_time <= spare_time && is_spare(range));
-  });
-  start_moves_home(next.quarantine,
-                   std::max(spare_time, choose_release_time(redirection_counts, max_count)));
-  return next.quarantine != previous;
 }
 
 void finish_moves(View& next, const std::vector<DiskRange>& failed_ranges) {
@@ -244,10 +203,6 @@ void finish_moves(View& next, const std::vector<DiskRange>& failed_ranges) {
       redirection.start_time = quarantine.time;
     } else {
       std::swap(redirection.location, abandoned.offset);
-      // The purpose of an early release is to free this space with the next one.
-      if (redirection.start_time + kQuarantineDuration > quarantine.time) {
-        abandoned.start_time = redirection.start_time;
-      }
     }
     if (abandoned.offset != redirection.offset) {
       quarantine.withheld_ranges.push_back(abandoned);

@@ -6,8 +6,8 @@
 
 namespace rollfs {
 
-// Returns the padding before the backup superblock, and the tables of slots that were never used,
-// in the order of allocation.
+// Returns the spare region, the padding before the backup superblock, and the tables of slots that
+// were never used, in the order of allocation. No area exceeds 4 MiB.
 std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock);
 
 // If the list becomes too long, it also withholds the smallest gaps between the ranges.
@@ -18,9 +18,6 @@ std::vector<DiskRange> start_redirections(View& next, const Superblock& superblo
 
 // Drops the withheld ranges that have expired, and starts to move such redirections home.
 void release_expired_entries(View& next);
-// The same for the oldest entries that take a capacity of which over half is in use. Returns true
-// if there were any.
-bool release_excess_entries(View& next, const Superblock& superblock);
 
 // Completes the moves, except those that overlap the sorted, disjoint `failed_ranges`, which it
 // cancels. It withholds the spare space that either abandons, since a write to it may be pending.

@@ -6,6 +6,7 @@
 #include "membership/version_policy.h"
 #include "node/control/control_protocol.h"
 #include "node/control/format_status.h"
+#include "node/incarnation.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -154,6 +155,13 @@ Task<Result<Json>> handle_evict_node(Node& node, ControlRequest request) {
   co_return Json{{"name", member.node_name}, {"node_id", member.id.slot}};
 }
 
+Task<Result<Json>> handle_end_quarantine(Node& node, ControlRequest /*request*/) {
+  CO_TRY(co_await node.run_with_filesystem([&node](ClusterFilesystem& /*filesystem*/) {
+    return node.find_incarnation()->get_membership().end_quarantine();
+  }));
+  co_return Json();
+}
+
 Task<Result<Json>> handle_grow(Node& node, ControlRequest /*request*/) {
   const GrowthResult result = CO_TRY(co_await node.grow_volume());
   co_return Json{{"previous_size", result.previous_size},
@@ -178,6 +186,7 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
   commands.emplace(kEnableFormat2Command, std::bind_front(handle_enable_format_2, std::ref(node)));
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
+  commands.emplace(kEndQuarantineCommand, std::bind_front(handle_end_quarantine, std::ref(node)));
   commands.emplace(kGrowCommand, std::bind_front(handle_grow, std::ref(node)));
   commands.emplace(kAdvanceAclsCommand, std::bind_front(handle_advance_acls, std::ref(node)));
 }

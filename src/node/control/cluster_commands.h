@@ -18,8 +18,9 @@ inline constexpr std::string_view kEnableFormat2Command = "enable_format_2";
 inline constexpr std::string_view kForgetNodeCommand = "forget_node";
 // Takes "node", the name or the node_id of a member, and returns its "name" and "node_id".
 inline constexpr std::string_view kEvictNodeCommand = "evict_node";
+inline constexpr std::string_view kEndQuarantineCommand = "end_quarantine";
 
-// For a client of the last five. The daemon ends a request sooner, unless it hangs.
+// For a client of the last six. The daemon ends a request sooner, unless it hangs.
 inline constexpr Duration kClusterCommandTimeout = 120s;
 
 // Returns the fields of GrowthResult. Takes as long as the disk does.

@@ -45,6 +45,7 @@ void add_view(Json& output, const View& view, NodeId self) {
   output["view_epoch"] = view.epoch;
   output["withheld_range_count"] = view.quarantine.withheld_ranges.size();
   output["redirection_count"] = view.quarantine.redirections.size();
+  output["is_spare_space_exhausted"] = view.quarantine.is_exhausted;
   output["mastered_shard_count"] =
       std::ranges::count(view.shards, self.slot, &ShardAssignment::master);
   for (const Member& member : view.members) {
@@ -103,6 +104,7 @@ Json encode_status(const NodeStatus& status) {
                  {"recoveries", Json::array()},
                  {"withheld_range_count", 0},
                  {"redirection_count", 0},
+                 {"is_spare_space_exhausted", false},
                  {"orphan_count", status.filesystem.orphan_count},
                  {"lock_resource_count", status.locks.mastered_resource_count},
                  {"cached_lock_count", status.locks.cached_lock_count},
