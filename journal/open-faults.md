@@ -101,9 +101,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Names and permissions
 
-- Protocol 1.3 does not yet require authenticated frames.
-- Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins, and a leaked secret cannot be
-  replaced ([security](../docs/security.md#trust-model)).
+-
+- Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins.
 - Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
 - An untraced caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
   Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.

@@ -17,6 +17,7 @@
 #include "cli/mount_command.h"
 #include "cli/node_command.h"
 #include "cli/scrub_command.h"
+#include "cli/secret_command.h"
 #include "cli/settings_commands.h"
 #include "cli/status_command.h"
 #include "cli/upgrade_command.h"
@@ -66,6 +67,7 @@ int main(int argument_count, char** arguments) {
   add_grow_command(app, action);
   add_fsck_command(app, action);
   add_scrub_command(app, action);
+  add_secret_command(app, action);
   add_disk_command(app, action);
   add_cluster_command(app, action);
   add_bench_command(app, action);

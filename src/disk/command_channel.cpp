@@ -104,7 +104,8 @@ void CommandChannel::requeue_unanswered_commands() {
   for (const auto& [request_id, sent] : unanswered_) {
     if (sent.command != nullptr) {
       count_probe("disk.reissue");
-      if (is_write_opcode(sent.command->header.opcode)) {
+      if (const DiskOpcode opcode = sent.command->header.opcode;
+          is_write_opcode(opcode) || opcode == DiskOpcode::kDiscard) {
         write_reissue_time_ = environment_.loop.get_time();
       }
       unsent_.insert(first_unsent, *sent.command);

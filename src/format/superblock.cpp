@@ -49,7 +49,11 @@ struct DiskSuperblock {
   Le64 device_identity;
   std::array<Le64, kSystemInodeCount> system_inodes;
   Le64 spare_size;
-  std::array<std::byte, 280> reserved;
+  Le64 rotation_version;
+  std::array<std::byte, 32> other_secret;
+  uint8_t has_other_secret;
+  uint8_t has_switched_secret;
+  std::array<std::byte, 238> reserved;
   Le64 generation;
 };
 static_assert(sizeof(DiskSuperblock) == 512);
@@ -280,6 +284,10 @@ Bytes encode_superblock(const Superblock& superblock, uint64_t generation) {
       .blocks_per_group = superblock.blocks_per_group,
       .device_identity = superblock.device_identity,
       .spare_size = superblock.spare_size,
+      .rotation_version = superblock.rotation.version,
+      .other_secret = superblock.rotation.other_secret.value_or(std::array<std::byte, 32>{}),
+      .has_other_secret = static_cast<uint8_t>(superblock.rotation.other_secret.has_value()),
+      .has_switched_secret = static_cast<uint8_t>(superblock.rotation.has_switched),
       .generation = generation,
   };
   std::ranges::copy(superblock.system_inodes, encoded.system_inodes.begin());
@@ -337,6 +345,10 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .is_converting = (encoded.incompatible_features & kFeatureConverting) != 0,
       .has_unverified_data = (encoded.incompatible_features & kFeatureUnverifiedData) != 0,
       .device_identity = encoded.device_identity,
+      .rotation = {encoded.rotation_version,
+                   encoded.has_other_secret != 0 ? std::optional(encoded.other_secret)
+                                                 : std::nullopt,
+                   encoded.has_switched_secret != 0},
   };
   std::ranges::copy(encoded.system_inodes, superblock.system_inodes.begin());
   if (superblock.slot_count != encoded.slot_count ||

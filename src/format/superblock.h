@@ -31,6 +31,16 @@ enum class UnitKind : uint8_t { kRecord = 0, kBlock = 1 };
 
 inline constexpr size_t kSystemInodeCount = 8;
 
+// The progress of `rollfs secret rotate`.
+struct SecretRotationState {
+  uint64_t version = 0;  // Grows with each step. Releases before 1.3.0 reset it.
+  // The new secret until the switch, and then the old one. Empty without a rotation.
+  std::optional<std::array<std::byte, 32>> other_secret;
+  bool has_switched = false;
+
+  bool operator==(const SecretRotationState&) const = default;
+};
+
 struct Superblock {
   VolumeId volume_id = 0;
   std::array<std::byte, 32> secret{};         // Authenticates peers.
@@ -61,6 +71,7 @@ struct Superblock {
   uint64_t device_identity = 0;  // Of the device on which the volume was last opened; 0 if unknown.
   // Inodes outside the namespace, for the tables of snapshots and quotas. 0 if absent.
   std::array<RecordNumber, kSystemInodeCount> system_inodes{};
+  SecretRotationState rotation;
 
   bool operator==(const Superblock&) const = default;
 

@@ -212,6 +212,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   DamageMonitor& get_damage_monitor() override { return damage_monitor_; }
+  Trimmer& get_trimmer() override { return space_.get_trimmer(); }
   Scrubber& get_scrubber() override { return scrubber_; }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {

@@ -14,6 +14,7 @@ namespace rollfs {
 
 class DamageMonitor;
 class Scrubber;
+class Trimmer;
 
 struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
@@ -103,6 +104,7 @@ class ClusterFilesystem : public Filesystem {
 
   virtual DamageMonitor& get_damage_monitor() = 0;
   virtual Scrubber& get_scrubber() = 0;
+  virtual Trimmer& get_trimmer() = 0;
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual std::vector<InodeId> list_files_with_unwritten_data() const = 0;

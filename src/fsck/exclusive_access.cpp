@@ -31,6 +31,7 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
                                      });
   if (has_only_this_release || (view_.writer_key != 0 && holder != view_.writer_key)) {
     environment_.random.fill_bytes(superblock_.secret);
+    superblock_.rotation = {superblock_.rotation.version};
   }
   CO_TRY(co_await write_superblock(disk_, superblock_));
   const std::vector<Heartbeat> heartbeats =

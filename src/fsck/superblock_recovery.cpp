@@ -17,6 +17,7 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.device_identity = primary.device_identity;
   backup.system_inodes = primary.system_inodes;
   backup.secret = primary.secret;
+  backup.rotation = primary.rotation;
   backup.volume_size = primary.volume_size;
   backup.group_count = primary.group_count;
   return primary == backup;

@@ -16,6 +16,8 @@
 namespace rollfs {
 namespace {
 
+constexpr Duration kSecretPollInterval = 1s;
+
 constexpr SnapshotSection kInitiatorSection{"disk.initiator", SectionKind::kMandatory};
 constexpr SnapshotSection kListenerSection{"rpc.listener", SectionKind::kMandatory};
 constexpr SnapshotSection kMembershipSection{"membership", SectionKind::kMandatory};
@@ -79,13 +81,30 @@ Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
   return run_all(dependencies_.environment.loop, std::move(preparations));
 }
 
+void Incarnation::apply_secrets() {
+  const Superblock& superblock = dependencies_.superblock;
+  messenger_->set_secrets(superblock.secret, superblock.rotation.other_secret);
+}
+
+// Only members are told of a rotation.
+Task<> Incarnation::follow_secrets() {
+  while (true) {
+    apply_secrets();
+    co_await sleep_for(dependencies_.environment.loop, kSecretPollInterval);
+    std::ignore = co_await refresh_superblock(disk_, dependencies_.superblock);
+  }
+}
+
 Task<Result<>> Incarnation::join() {
   const Address listen_address = dependencies_.options.mount.listen_address.value_or(
       Address{.host = dependencies_.disk.local_host});
   messenger_ = CO_TRY(Messenger::create(dependencies_.environment, dependencies_.superblock.secret,
                                         listen_address));
   create_membership();
+  TaskScope scope(dependencies_.environment.loop);
+  scope.spawn_inline(follow_secrets());
   Result<> admission = co_await membership_->join();
+  scope.cancel_all();
   if (const auto limit = dependencies_.options.mount.max_protocol;
       limit && !admission && admission.error().code == EPROTONOSUPPORT) {
     co_return add_context(admission.error(), "with max_protocol=" + format_version(*limit));
@@ -93,6 +112,7 @@ Task<Result<>> Incarnation::join() {
   CO_TRY(std::move(admission));
   // A growth or a repair may have begun while this node waited, and only members are told.
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
+  apply_secrets();
   CO_TRY(co_await disk_features_->repair_superblock());
   if (dependencies_.options.restart || dependencies_.previous_key != 0) {
     filesystem_->start_grace_period();
@@ -143,6 +163,9 @@ void Incarnation::create_upper_layers() {
        .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); },
        .scratch_memory = dependencies_.options.scratch_memory},
       dependencies_.options.mount.filesystem);
+  rotation_.emplace(SecretRotation::Dependencies{dependencies_.environment,
+                                                 dependencies_.superblock, *messenger_,
+                                                 *membership_, *disk_features_});
   growth_.emplace(VolumeGrowth::Dependencies{
       dependencies_.environment.loop, get_volume_disk(), dependencies_.superblock, *messenger_,
       *membership_, *locks_, [this] { return filesystem_->checkpoint_log(); }});
@@ -152,6 +175,9 @@ void Incarnation::reset_inspection_handler() {
   messenger_->set_inspection_handler([this](Bytes request) -> Task<Result<Bytes>> {
     if (is_claim_message(request)) {
       return filesystem_->receive_claim(request);
+    }
+    if (SecretRotation::is_query(request)) {
+      return rotation_->answer_query();
     }
     if (!dependencies_.inspection_handler) {
       return make_error(EAGAIN, "the node serves no calls yet");
@@ -181,6 +207,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
 Task<Result<>> Incarnation::leave() {
   conversion_.reset();
   growth_.reset();
+  rotation_->cancel_rotation();
   co_await disk_.drain_cancelled_commands();  // Its writes must not outlast its lock.
   file_locks_->release_all();
   CO_TRY(co_await filesystem_->stop());
@@ -233,6 +260,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
                                                  dependencies_.superblock.secret, reader));
     return {};
   }));
+  apply_secrets();
   create_membership();
   TRY(reader.restore_component(kMembershipSection, *membership_));
   reader.read_section(kSessionSection,

@@ -9,6 +9,7 @@
 #include "membership/membership.h"
 #include "node/admin/disk_features.h"
 #include "node/admin/format_conversion.h"
+#include "node/admin/secret_rotation.h"
 #include "node/admin/volume_growth.h"
 #include "node/log_damage_detector.h"
 #include "node/node_options.h"
@@ -65,6 +66,8 @@ class Incarnation {
   FileLockManager& get_file_locks() { return *file_locks_; }
   Membership& get_membership() { return *membership_; }
   DiskFeatures& get_disk_features() { return *disk_features_; }
+  [[nodiscard]] bool is_snapshot() const { return dependencies_.options.mount.is_snapshot; }
+  SecretRotation& get_rotation() { return *rotation_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
   FormatConversion& get_conversion() {
     return *conversion_;
@@ -83,6 +86,8 @@ class Incarnation {
   // Applies the redirections of the view to `disk_`.
   [[nodiscard]] BlockDevice& get_volume_disk() const;
   void create_membership();
+  void apply_secrets();
+  Task<> follow_secrets();
   void create_upper_layers();
   Task<Result<>> start_filesystem();
   void apply_view(const std::shared_ptr<const View>& view);
@@ -101,6 +106,7 @@ class Incarnation {
   std::unique_ptr<FileLockManager> file_locks_;
   std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;
+  std::optional<SecretRotation> rotation_;
   std::optional<VolumeGrowth> growth_;
   std::optional<FormatConversion> conversion_;
   LogDamageDetector log_damage_{dependencies_.environment.loop, dependencies_.superblock};

@@ -18,7 +18,12 @@ Result<> check_volume_id(const Superblock& stored, VolumeId expected_id) {
 Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   const Superblock stored = CO_TRY(co_await read_superblock(disk));
   CO_TRY(check_volume_id(stored, superblock.volume_id));
-  if (stored.secret != superblock.secret) {
+  if (stored.rotation.version > superblock.rotation.version) {
+    superblock.secret = stored.secret;
+    superblock.rotation = stored.rotation;
+  }
+  if (stored.rotation.version == superblock.rotation.version &&
+      stored.secret != superblock.secret) {
     co_return make_error(kErrorFenced, "a repair has replaced the secret of the volume");
   }
   superblock.group_count = std::max(superblock.group_count, stored.group_count);

@@ -39,11 +39,11 @@ Bytes make_inspection_call(ByteSpan request) {
   return payload;
 }
 
-Task<Result<Bytes>> perform_call(Environment environment, Secret secret, Address address,
-                                 Bytes request) {
+Task<Result<Bytes>> perform_call(Environment environment, PeerCredentials credentials,
+                                 Address address, Bytes request) {
   CO_TRY(check_payload_size("request", request));
   const std::unique_ptr<Connection> connection =
-      CO_TRY(co_await connect_to_peer(environment, secret, std::move(address)));
+      CO_TRY(co_await connect_to_peer(environment, credentials, std::move(address)));
   connection->send({encode_peer_frame(RequestType::kCall, request)});
 
   const Buffer frame = CO_TRY(co_await connection->receive());

@@ -12,8 +12,8 @@ inline constexpr std::array<std::byte, 4> kInspectionPrefix{};
 Bytes make_inspection_call(ByteSpan request);
 
 // The client side of Messenger::call(), without the timeout.
-Task<Result<Bytes>> perform_call(Environment environment, Secret secret, Address address,
-                                 Bytes request);
+Task<Result<Bytes>> perform_call(Environment environment, PeerCredentials credentials,
+                                 Address address, Bytes request);
 
 // Sends the result of `response` on the authenticated `connection`, and closes it.
 Task<> answer_call(EventLoop& loop, std::unique_ptr<Connection> connection,

@@ -9,8 +9,6 @@
 namespace rollfs {
 namespace {
 
-constexpr FrameVersion kHighestFrameVersion = FrameVersion::kPoly1305;
-
 // Makes the two proofs and the two frame keys independent of each other.
 enum class Role : char { kClient = 'C', kServer = 'S', kClientKey = 'c', kServerKey = 's' };
 
@@ -57,16 +55,29 @@ FrameVersion get_frame_version(const Nonce& nonce) {
   return nonce.marker == kFrameVersionMarker ? nonce.frame_version : FrameVersion::kUnauthenticated;
 }
 
+Result<> check_frame_version(FrameVersion version, const PeerCredentials& credentials) {
+  if (version > get_highest_frame_version()) {
+    return make_error(EPROTO, "server chose frame version {}, expected at most {}",
+                      static_cast<int>(version), static_cast<int>(get_highest_frame_version()));
+  }
+  if (credentials.requires_encryption && version < FrameVersion::kChaCha20Poly1305) {
+    return make_error(EPROTO, "the peer has frame version {}, but the protocol requires encryption",
+                      static_cast<int>(version));
+  }
+  return {};
+}
+
 // `transcript` has the role of this end.
 std::unique_ptr<Connection> finish_handshake(std::unique_ptr<Connection> connection,
                                              const Secret& secret, const Transcript& transcript) {
   const auto& [role, greeting, nonce] = transcript;
   if (get_frame_version(nonce) != FrameVersion::kUnauthenticated) {
-    const FrameKeys::Key client_key = compute_proof(secret, {Role::kClientKey, greeting, nonce});
-    const FrameKeys::Key server_key = compute_proof(secret, {Role::kServerKey, greeting, nonce});
-    connection = create_authenticated_connection(
-        std::move(connection), role == Role::kClient ? FrameKeys{client_key, server_key}
-                                                     : FrameKeys{server_key, client_key});
+    const FrameKey client_key = compute_proof(secret, {Role::kClientKey, greeting, nonce});
+    const FrameKey server_key = compute_proof(secret, {Role::kServerKey, greeting, nonce});
+    connection =
+        create_authenticated_connection(std::move(connection), get_frame_version(nonce),
+                                        role == Role::kClient ? FrameKeys{client_key, server_key}
+                                                              : FrameKeys{server_key, client_key});
   }
   connection->set_frame_size_limit(kMaxPeerFrameSize);
   return connection;
@@ -80,40 +91,45 @@ Task<Result<T>> receive_packed(Connection& connection, const char* name) {
 
 }  // namespace
 
-Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environment, Secret secret,
+Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environment,
+                                                          PeerCredentials credentials,
                                                           Address address) {
   std::unique_ptr<Connection> connection =
       CO_TRY(co_await environment.network.connect(std::move(address)));
-  const ClientGreeting client{.nonce = generate_nonce(environment.random, kHighestFrameVersion)};
+  const ClientGreeting client{.nonce =
+                                  generate_nonce(environment.random, get_highest_frame_version())};
   connection->send({encode_peer_frame(client)});
 
   const auto server =
       CO_TRY(co_await receive_packed<ServerGreeting>(*connection, "server greeting"));
-  CO_TRY(verify_proof(server.proof, secret, {Role::kServer, client, server.nonce}));
-  if (get_frame_version(server.nonce) > kHighestFrameVersion) {
-    co_return make_error(EPROTO, "server chose frame version {}, expected at most {}",
-                         static_cast<int>(server.nonce.frame_version),
-                         static_cast<int>(kHighestFrameVersion));
+  Secret secret = credentials.secret;
+  if (!verify_proof(server.proof, secret, {Role::kServer, client, server.nonce})) {
+    secret = credentials.other_secret.value_or(secret);
+    CO_TRY(verify_proof(server.proof, secret, {Role::kServer, client, server.nonce}));
   }
+  CO_TRY(check_frame_version(get_frame_version(server.nonce), credentials));
   const Transcript transcript{Role::kClient, client, server.nonce};
   connection->send({encode_peer_frame(compute_proof(secret, transcript))});
   co_return finish_handshake(std::move(connection), secret, transcript);
 }
 
 Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Connection> accepted,
-                                                            Random& random, Secret secret) {
+                                                            Random& random,
+                                                            PeerCredentials credentials) {
   const auto client = CO_TRY(co_await receive_packed<ClientGreeting>(*accepted, "client greeting"));
   if (client.magic != kPeerMagic) {
     co_return make_error(EPROTO, "client greeting does not start with {}",
                          as_text(as_bytes(kPeerMagic)));
   }
+  const Secret& secret = credentials.secret;
   ServerGreeting server{.nonce = generate_nonce(random, std::min(get_frame_version(client.nonce),
-                                                                 kHighestFrameVersion))};
+                                                                 get_highest_frame_version()))};
   server.proof = compute_proof(secret, {Role::kServer, client, server.nonce});
   accepted->send({encode_peer_frame(server)});
 
   const auto proof = CO_TRY(co_await receive_packed<Proof>(*accepted, "client proof"));
   CO_TRY(verify_proof(proof, secret, {Role::kClient, client, server.nonce}));
+  CO_TRY(check_frame_version(get_frame_version(server.nonce), credentials));
   co_return finish_handshake(std::move(accepted), secret, {Role::kServer, client, server.nonce});
 }
 

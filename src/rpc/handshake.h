@@ -11,11 +11,13 @@ inline constexpr Duration kHandshakeTimeout = 5s;
 
 // Both fail with EACCES if the other end has another secret, and with EPROTO or EMSGSIZE if it
 // speaks another protocol. The result has the frame size limit kMaxPeerFrameSize, and
-// authenticates its frames unless the other end predates that.
-Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environment, Secret secret,
+// encrypts its frames unless the other end predates that, and `credentials` allows it.
+Task<Result<std::unique_ptr<Connection>>> connect_to_peer(Environment environment,
+                                                          PeerCredentials credentials,
                                                           Address address);
 Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Connection> accepted,
-                                                            Random& random, Secret secret);
+                                                            Random& random,
+                                                            PeerCredentials credentials);
 
 // Logs why a connection ended: a warning, counted by the probe "rpc.invalid_input", if the other
 // end violated the protocol.

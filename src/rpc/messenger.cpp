@@ -7,6 +7,7 @@
 #include "base/work_counters.h"
 #include "rpc/call.h"
 #include "rpc/handshake.h"
+#include "rpc/protocol_version.h"
 #include "rpc/session.h"
 #include "runtime/combinators.h"
 
@@ -29,13 +30,26 @@ class NetworkMessenger final : public Messenger {
         listener_(std::move(listener)),
         inbox_(loop_, [this](NodeId id) { return id == context_.local_id || find_member(id); }),
         context_{.environment = environment,
-                 .secret = secret,
+                 .credentials = {secret},
                  .inbox = inbox_,
                  .scheduler = scheduler_} {
     tasks_.spawn(accept_connections());
   }
 
   [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
+
+  void set_secrets(const Secret& secret, const std::optional<Secret>& other_secret) override {
+    const PeerCredentials previous = context_.credentials;
+    context_.credentials.secret = secret;
+    context_.credentials.other_secret = other_secret;
+    if (has_retired_secret(previous)) {
+      for (const MemberEntry& member : members_) {
+        if (member.session) {
+          member.session->renew_connection();
+        }
+      }
+    }
+  }
 
   void set_identity(NodeId id, ProtocolVersion active_version) override {
     CHECK(id.incarnation != 0 && (!has_identity() || id == context_.local_id));
@@ -50,6 +64,7 @@ class NetworkMessenger final : public Messenger {
     }
     context_.local_id = id;
     context_.active_version = active_version;
+    context_.credentials.requires_encryption = has_feature(active_version, kFormat2Feature);
     context_.view_changed.notify_all();
   }
 
@@ -96,8 +111,8 @@ class NetworkMessenger final : public Messenger {
 
   Task<Result<Bytes>> call(Address address, Bytes request, Duration timeout) override {
     return run_with_timeout(loop_, timeout,
-                            perform_call(context_.environment, context_.secret, std::move(address),
-                                         std::move(request)));
+                            perform_call(context_.environment, context_.credentials,
+                                         std::move(address), std::move(request)));
   }
 
   void set_call_handler(CallHandler handler) override {
@@ -170,6 +185,15 @@ class NetworkMessenger final : public Messenger {
 
   [[nodiscard]] bool has_identity() const { return context_.local_id.incarnation != 0; }
 
+  [[nodiscard]] bool is_retired(const Secret& secret) const {
+    return secret != context_.credentials.secret && secret != context_.credentials.other_secret;
+  }
+
+  [[nodiscard]] bool has_retired_secret(const PeerCredentials& credentials) const {
+    return is_retired(credentials.secret) ||
+           is_retired(credentials.other_secret.value_or(credentials.secret));
+  }
+
   MemberEntry* find_member(NodeId id) {
     const bool is_listed =
         id.incarnation != 0 && id.slot < members_.size() && members_[id.slot].peer.id == id;
@@ -205,9 +229,14 @@ class NetworkMessenger final : public Messenger {
 
   // Replaces `connection` with the authenticated one.
   Task<Result<Buffer>> receive_request(std::unique_ptr<Connection>& connection) {
-    connection = CO_TRY(co_await authenticate_peer(std::move(connection),
-                                                   context_.environment.random, context_.secret));
-    co_return co_await connection->receive();
+    const Secret secret = context_.credentials.secret;
+    connection = CO_TRY(co_await authenticate_peer(
+        std::move(connection), context_.environment.random, context_.credentials));
+    Result<Buffer> request = co_await connection->receive();
+    if (is_retired(secret)) {
+      co_return make_error(EAGAIN, "the secret was rotated during the handshake");
+    }
+    co_return request;
   }
 
   Task<Result<>> dispatch_request(std::unique_ptr<Connection> connection) {
@@ -246,6 +275,7 @@ class NetworkMessenger final : public Messenger {
     const auto is_for_other_node = [&] { return has_identity() && receiver != context_.local_id; };
     const auto is_view_stale = [&] { return !is_for_other_node() && !find_member(sender); };
 
+    const PeerCredentials credentials = context_.credentials;
     if (is_view_stale()) {
       count_probe("rpc.stale_view");
     }
@@ -255,6 +285,9 @@ class NetworkMessenger final : public Messenger {
         co_return make_error(ENOENT, "node {} (incarnation {}) is not a member", sender.slot,
                              sender.incarnation);
       }
+    }
+    if (has_retired_secret(credentials)) {
+      co_return make_error(EAGAIN, "the secret was rotated during the wait for the view");
     }
     if (is_for_other_node()) {
       connection->send({encode_peer_frame(SessionResponse::kOtherIncarnation)});

@@ -45,6 +45,9 @@ class Messenger : public Transport {
   // Includes the port that was assigned for port 0.
   [[nodiscard]] virtual Address get_address() const = 0;
 
+  // See PeerCredentials. If that drops a secret, all sessions continue on new connections.
+  virtual void set_secrets(const Secret& secret, const std::optional<Secret>& other_secret) = 0;
+
   // Must precede set_members() and send(). A later call may change only `active_version`.
   virtual void set_identity(NodeId id, ProtocolVersion active_version) = 0;
   // True while a member has yet to acknowledge a message of get_previous_version().

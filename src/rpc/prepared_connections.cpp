@@ -29,7 +29,7 @@ ConnectionsByAddress PreparedConnections::take_connections() {
 Task<> PreparedConnections::renew_connection(Address address) {
   while (true) {
     Result<std::unique_ptr<Connection>> connection = co_await run_with_timeout(
-        environment_.loop, kRenewalInterval, connect_to_peer(environment_, secret_, address));
+        environment_.loop, kRenewalInterval, connect_to_peer(environment_, {secret_}, address));
     connections_[address.to_string()] = connection ? std::move(*connection) : nullptr;
     attempt_finished_.notify_all();
     co_await sleep_for(environment_.loop, kRenewalInterval);

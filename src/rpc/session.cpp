@@ -262,6 +262,13 @@ void Session::adopt_connection(std::unique_ptr<Connection> connection) {
   restart_link(std::move(connection));
 }
 
+void Session::renew_connection() {
+  prepared_connection_.reset();
+  if (link_task_.get_task_count() > 0) {
+    restart_link(nullptr);
+  }
+}
+
 void Session::restart_link(std::unique_ptr<Connection> accepted) {
   link_task_.cancel_all();
   link_task_.spawn(maintain_link(std::move(accepted)));
@@ -302,7 +309,7 @@ Task<Result<std::unique_ptr<Connection>>> Session::open_connection() {
     count_probe("rpc.prepared_connection_used");
   } else {
     connection =
-        CO_TRY(co_await connect_to_peer(context_.environment, context_.secret, peer_.address));
+        CO_TRY(co_await connect_to_peer(context_.environment, context_.credentials, peer_.address));
   }
   connection->send(
       {encode_peer_frame(SessionRequest{.sender_slot = context_.local_id.slot,

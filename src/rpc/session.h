@@ -14,7 +14,7 @@ inline constexpr Duration kViewWaitTimeout = 3s;
 // The state that the sessions of one Messenger share.
 struct SessionContext {
   Environment environment;
-  Secret secret;
+  PeerCredentials credentials;
   Inbox& inbox;
   SessionScheduler& scheduler;
   NodeId local_id;  // Its incarnation is 0 until it is known.
@@ -37,6 +37,8 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   // Continues on an authenticated connection from the peer, or closes it. If both nodes connect at
   // once, both keep the connection of the lower NodeId.
   void adopt_connection(std::unique_ptr<Connection> connection);
+  // Replaces the connection, if there is one. No message is lost.
+  void renew_connection();
 
   [[nodiscard]] std::optional<LinkFailure> get_link_failure() const;
   [[nodiscard]] bool has_unacknowledged_previous_version() const;

@@ -14,7 +14,12 @@ using Proof = std::array<std::byte, 32>;
 using FrameTag = std::array<std::byte, 16>;
 
 // The protection of the frames that follow the handshake. Each connection negotiates it.
-enum class FrameVersion : uint8_t { kUnauthenticated = 0, kPoly1305 = 1 };
+enum class FrameVersion : uint8_t {
+  kUnauthenticated = 0,
+  kPoly1305 = 1,  // Authenticates only.
+  kChaCha20Poly1305 = 2,
+  kAes256Gcm = 3,  // Three times as fast for small frames, but needs AES-NI.
+};
 
 inline constexpr std::array<char, 7> kFrameVersionMarker = {'R', 'O', 'L', 'L', 'M', 'A', 'C'};
 

@@ -51,14 +51,14 @@ class PeerConnectionRun {
   Task<Result<std::unique_ptr<Connection>>> open_connection(PeerRole role, bool has_secret) {
     const Environment environment = peer_.get_environment();
     if (role == PeerRole::kClient) {
-      co_return co_await (has_secret ? connect_to_peer(environment, kSecret, kNode.address)
+      co_return co_await (has_secret ? connect_to_peer(environment, {kSecret}, kNode.address)
                                      : environment.network.connect(kNode.address));
     }
     const auto listener = CO_TRY(environment.network.listen(kPeer.address));
     messenger_->probe_peer(kPeer.id);
     auto connection = CO_TRY(co_await listener->accept());
     if (has_secret) {
-      co_return co_await authenticate_peer(std::move(connection), environment.random, kSecret);
+      co_return co_await authenticate_peer(std::move(connection), environment.random, {kSecret});
     }
     co_return connection;
   }

@@ -62,7 +62,8 @@ class AccessControlTest : public ClusterFixture {
   Task<Result<>> evict_with_secret() {
     const auto disk = CO_TRY(co_await open_block_device(environment_, get_disk_url(), {}));
     const Superblock superblock = CO_TRY(co_await read_superblock(*disk));
-    CO_TRY(co_await perform_call(environment_, superblock.secret, coordinator_, encode_eviction()));
+    CO_TRY(
+        co_await perform_call(environment_, {superblock.secret}, coordinator_, encode_eviction()));
     co_return {};
   }
 

@@ -14,7 +14,6 @@
 namespace rollfs {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 using testing::IsSubsetOf;
 using testing::UnorderedElementsAre;
@@ -83,8 +82,9 @@ class MixedVersionTest : public ClusterFixture {
   void share_directory(const std::string& name) const {
     create_directory(get_path(0, name));
     for (size_t index = 0; index < 10 * kNodeCount; ++index) {
-      write_file(get_path(index % kNodeCount, name + "/file"), "");
-      ASSERT_SYSCALL(::unlink(get_path((index + 1) % kNodeCount, name + "/file").c_str()));
+      write_file(get_path(index % kNodeCount, fmt::format("{0}/{0}.exr", name)), "");
+      ASSERT_SYSCALL(
+          ::unlink(get_path((index + 1) % kNodeCount, fmt::format("{0}/{0}.exr", name)).c_str()));
     }
   }
 
@@ -199,13 +199,16 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
                                    static_cast<uint8_t>(LockType::kDirectoryTimes)));
   EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1, 2));
 
-  // The same observation reveals the new version once it is allowed.
+  // The lock value of a bucket has its names, which only new nodes encrypt.
+  EXPECT_NE(among_old_nodes.peer_bytes.find("before.exr"), std::string::npos);
   upgrade_node(0, new_);
   upgrade_node(1, new_);
   change_version("finalize", "1.3");
   exchange_files(20);
   share_directory("after");
-  EXPECT_THAT(summarize_wire_records(records).versions, Contains(kProtocol13));
+  const WireSummary among_new_nodes = summarize_wire_records(records);
+  EXPECT_GT(among_new_nodes.peer_bytes.size(), among_old_nodes.peer_bytes.size());
+  EXPECT_EQ(among_new_nodes.peer_bytes.find("after.exr"), std::string::npos);
 }
 
 TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {

@@ -18,7 +18,7 @@ std::vector<ByteSpan> list_later_payloads(std::span<const ByteSpan> frames, size
   return payloads;
 }
 
-// Returns nothing for a connection to the disk, or for a call.
+// Returns nothing for a connection to the disk, a call, or an encrypted connection.
 std::vector<ByteSpan> list_batches(ByteSpan stream) {
   std::vector<ByteSpan> frames;
   for (ByteReader reader(stream); !reader.get_remaining().empty();) {
@@ -27,10 +27,12 @@ std::vector<ByteSpan> list_batches(ByteSpan stream) {
     }
   }
   if (frames.size() > 3 && frames[0].size() == sizeof(ClientGreeting) &&
-      ByteReader(frames[2]).read<RequestType>() == RequestType::kSession) {
+      ByteReader(frames[2]).read<RequestType>() == RequestType::kSession &&
+      ByteReader(frames[2]).read<SessionRequest>().sender_incarnation <= UINT16_MAX) {
     return list_later_payloads(frames, 2, sizeof(SessionRequest));
   }
-  if (frames.size() > 2 && frames[0].size() == sizeof(ServerGreeting)) {
+  if (frames.size() > 2 && frames[0].size() == sizeof(ServerGreeting) &&
+      ByteReader(frames[0]).read<ServerGreeting>().nonce.frame_version == FrameVersion::kPoly1305) {
     return list_later_payloads(frames, 1, sizeof(SessionResponse));
   }
   return {};
@@ -82,6 +84,10 @@ WireSummary summarize_wire_records(const Path& directory) {
   WireSummary summary;
   for (const std::string& name : list_directory(directory)) {
     const std::string stream = read_file(directory / name);
+    if (const size_t size = ByteReader(as_bytes(stream)).read<Le32>();
+        size == sizeof(ClientGreeting) || size == sizeof(ServerGreeting)) {
+      summary.peer_bytes += stream;
+    }
     for (const ByteSpan batch : list_batches(as_bytes(stream))) {
       add_batch(batch, summary);
     }

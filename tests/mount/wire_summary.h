@@ -14,6 +14,7 @@ struct WireSummary {
   std::set<uint8_t> lock_types_with_values;  // In a grant, a release or a report.
   std::set<uint8_t> bucket_value_layouts;    // The first byte of each bucket value.
   size_t inode_release_count = 0;            // From EX.
+  std::string peer_bytes;  // Also those of encrypted connections, which the other fields omit.
 };
 
 WireSummary summarize_wire_records(const Path& directory);

@@ -1,4 +1,5 @@
 // The negotiation and the frame tags, with a relay that alters the frames between the two ends.
+#include "rpc/frame_cipher.h"
 #include "rpc/handshake.h"
 #include "rpc/messenger_fixture.h"
 #include "rpc/wire_format.h"
@@ -29,13 +30,13 @@ class AuthenticatedConnectionTest : public testing::Test, protected FrameHandler
     WaitQueue finished;
     TaskScope tasks(environment_.loop);
     tasks.spawn(
-        store_result(connect_to_peer(environment_, kTestSecret, address_), client, finished));
+        store_result(connect_to_peer(environment_, {kTestSecret}, address_), client, finished));
     to_client_ = run_task(listener_->accept()).value();
     to_server_ = run_task(environment_.network.connect(address_)).value();
     to_client_->set_frame_size_limit(2 * kMaxPeerFrameSize);
-    tasks.spawn(store_result(
-        authenticate_peer(run_task(listener_->accept()).value(), environment_.random, kTestSecret),
-        server, finished));
+    tasks.spawn(store_result(authenticate_peer(run_task(listener_->accept()).value(),
+                                               environment_.random, {kTestSecret}),
+                             server, finished));
     for (int index = 0; index < 3; ++index) {
       Bytes frame = take_frame(index == 1 ? *to_server_ : *to_client_);
       if (index == altered_index) {
@@ -85,7 +86,7 @@ TEST_F(AuthenticatedConnectionTest, NoChangeOfAGreetingDowngradesTheConnection) 
 
 TEST_F(AuthenticatedConnectionTest, CarriesFramesUpToTheSizeLimit) {
   ASSERT_TRUE(run_handshake());
-  for (const size_t size : {0UL, 1UL, 4080UL, 4081UL, kMaxPeerFrameSize}) {
+  for (const size_t size : {0UL, 1UL, 32752UL, 32753UL, kMaxPeerFrameSize}) {
     const std::string text(size, 'x');
     EXPECT_TRUE(deliver_frame(sign_text(text)) == text) << size;
   }
@@ -133,6 +134,23 @@ TEST_F(AuthenticatedConnectionTest, OffersOnlyAuthenticFramesToTheHandler) {
   to_server_->send_copy(frame);
   EXPECT_EQ(get_error_code(deliver_frame(frame)), EPROTO);
   EXPECT_THAT(offered_frames_, testing::ElementsAre("first", "declined", "last"));
+}
+
+// Release 1.2.1 never replaces a key.
+TEST(FrameCipherTest, ReplacesOnlyAKeyOfAesGcm) {
+  for (const FrameVersion version : {FrameVersion::kPoly1305, get_highest_frame_version()}) {
+    FrameCipher sender(version, {});
+    FrameCipher receiver(version, {});
+    FrameCipher with_first_key(version, {});
+    sender.finish_frame(FrameCipher::kMaxSizePerKey);
+    receiver.finish_frame(FrameCipher::kMaxSizePerKey);
+    with_first_key.finish_frame(1);
+    Bytes payload(5);
+    Bytes frame(payload.size() + sizeof(FrameTag));
+    sender.seal_frame(payload, frame);
+    EXPECT_TRUE(receiver.open_frame(frame, payload));
+    EXPECT_EQ(with_first_key.open_frame(frame, payload), version != FrameVersion::kAes256Gcm);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "rpc/messenger_fixture.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -25,6 +26,11 @@ class ConstantRandom final : public Random {
  public:
   void fill_bytes(MutableByteSpan output) override { std::ranges::fill(output, std::byte{0xaa}); }
 };
+
+std::string set_frame_version(std::string hex, int version) {
+  hex.back() = static_cast<char>('0' + version);
+  return hex;
+}
 
 std::string decode_hex(std::string text) {
   std::erase(text, ' ');
@@ -110,9 +116,9 @@ TEST_F(WireFormatTest, InitiatorSendsGoldenBytesAndOneBatchPerIteration) {
   nodes_[0].send_text(nodes_[1], "hi");
   nodes_[0].send_text(nodes_[1], "", Channel::kMembership);
   connection_ = run_task(listener->accept()).value();
-  expect_frame(kVersionedGreeting);
-  send_frame(kNonce + "3e3c94ddef72e1e0491ca878f23db34f222d5f67d348d101b977a9fe3692f494");
-  expect_frame("81d8f049689858ea9529d87698e51b3bd4b1d7a1fb542c355e5f161495cf4177");
+  expect_frame(set_frame_version(kVersionedGreeting, 3));
+  send_frame(kNonce + "6500b22f38faa359af60658598c0efd089a681fae032e58a10be1459be2d36f4");
+  expect_frame("c8aaa4a3a91c0670687e7925b11219ab0272aa9dc5fd5f6b7153cf18f4e64542");
   expect_frame("01 0000 0a00000000000000 0100 0b00000000000000");
   send_frame("00");
   expect_frame(kFirstBatchHeader + kMessageHi + "00 00000000");
@@ -133,11 +139,57 @@ TEST_F(WireFormatTest, AppendsGoldenTagsUnderFrameVersion1) {
   expect_rejection("0100 0000 0200000000000000 0000000000000000" + kMessageHi);
 }
 
+TEST_F(WireFormatTest, EncryptsToGoldenBytesWithChaCha20) {
+  open_connection();
+  send_frame(set_frame_version(kVersionedGreeting, 2));
+  expect_frame(set_frame_version(kVersionedNonce, 2) +
+               "91ba6315e55560fe14ae100d11c6cf6fad1c17ede0d50231432b45763660701e");
+  send_frame("618560c13793ff50731d2fa83b751a52d03d9da228a015fa4b8799b88b7b151a");
+  send_frame("8fe35b81a2752ae4b17dd6b70159dbc211da9ac325a2d0407b11bbd879f2d6ae60c3c42fa9");
+  expect_frame("7bce28187565195e806bece8b0ab5f7f1f");
+  send_frame(
+      "a6d67610f91f5025597e56ed3b923eb3eba1ef1d5161494c507bb2e6b87f76d34ea1aa342191883146bcbc");
+  simulator_->run_for(10ms);
+  EXPECT_THAT(nodes_[0].received[1], ElementsAre("hi"));
+}
+
+TEST_F(WireFormatTest, EncryptsToGoldenBytesWithAesGcm) {
+  open_connection();
+  send_frame(set_frame_version(kVersionedGreeting, 3));
+  expect_frame(set_frame_version(kVersionedNonce, 3) +
+               "e3b4709fe689d7cfe4bb8f2e48e388483babef4c7c212f677b9ee3b535aa5d30");
+  send_frame("28b1702f940641832119b41590f139174aadfd7c8ce56412b25e69076cd18bc6");
+  send_frame("680e025e02edc6933f714db311be4ea9304f18c968d4b07a1f7cebcfc5758407a3ec1353c1");
+  expect_frame("cf3819a147fe9ece0f03d96af9422fde3c");
+  send_frame(
+      "5f8ca5e83a56ac6db480529f460244e07b89ccd4f48feb1a4dcac6daff97dd06ba58a30a511c4f1c975613");
+  simulator_->run_for(10ms);
+  EXPECT_THAT(nodes_[0].received[1], ElementsAre("hi"));
+}
+
+TEST_F(WireFormatTest, Protocol13RefusesAClientWithoutEncryption) {
+  nodes_[0].messenger->set_identity(nodes_[0].peer.id, kProtocol13);
+  exchange_greetings();
+  expect_rejection(kClientProof);
+  open_connection();
+  send_frame(kVersionedGreeting);
+  expect_rejection("e88e8af427ab56fea2f90abf5a6afdcbbffb07f735fe80fb9c26dc41d3841290");
+}
+
+TEST_F(WireFormatTest, Protocol13RefusesAServerWithoutEncryption) {
+  nodes_[0].messenger->set_identity(nodes_[0].peer.id, kProtocol13);
+  const std::unique_ptr<Listener> listener = get_network().listen(nodes_[1].peer.address).value();
+  nodes_[0].send_text(nodes_[1], "hi");
+  connection_ = run_task(listener->accept()).value();
+  expect_rejection(kVersionedNonce +
+                   "9503d12da8db2b2e60bba4cab420d09fb39aa3c6554e02a305a0b110f05344d7");
+}
+
 TEST_F(WireFormatTest, ChoosesItsHighestFrameVersionForANewerClient) {
   open_connection();
-  send_frame(kVersionedGreeting.substr(0, kVersionedGreeting.size() - 1) + "2");
-  expect_frame(kVersionedNonce +
-               "fa5301d255013af3ff2d8b87442352276a6b7e15838175b8208ef0db5a7e425e");
+  send_frame(set_frame_version(kVersionedGreeting, 4));
+  expect_frame(set_frame_version(kVersionedNonce, 3) +
+               "799ffb0ce501d603212eaddc227c4c403f3f6b5942d04359b5ab2620d4e186ad");
 }
 
 TEST_F(WireFormatTest, AcknowledgesAloneOrWithReply) {

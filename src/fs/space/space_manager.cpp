@@ -136,6 +136,7 @@ Task<Result<>> SpaceManager::return_surplus_blocks() {
 }
 
 Task<Result<>> SpaceManager::stop() {
+  co_await trimmer_.stop();
   // Maintenance holds the mutex while ranges are in transit between a pool and a group.
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   tasks_.cancel_all();

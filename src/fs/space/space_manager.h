@@ -5,6 +5,7 @@
 #include "fs/space/grace_period.h"
 #include "fs/space/group_allocator.h"
 #include "fs/space/record_pool.h"
+#include "fs/space/trimmer.h"
 
 namespace rollfs {
 
@@ -73,6 +74,7 @@ class SpaceManager : private LockHooks {
   void adopt_blocks(OwnedRange range);
 
   GroupAllocator& get_groups() { return groups_; }
+  Trimmer& get_trimmer() { return trimmer_; }
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
   [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
@@ -175,6 +177,7 @@ class SpaceManager : private LockHooks {
   WaitQueue maintenance_wakeup_;
   TimePoint publication_time_;
   WaitQueue publication_advanced_;
+  Trimmer trimmer_{volume_, table_};
   TaskScope tasks_;
 };
 

@@ -8,19 +8,27 @@ WriteTargets::~WriteTargets() {
   }
 }
 
+Task<Result<>> WriteTargets::add_ranges(std::vector<BlockRange> ranges) {
+  if (ranges.empty() || !volume_.has_format_2()) {
+    co_return {};
+  }
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  for (const auto& [first, count] : ranges) {
+    positions_.push_back(
+        table_.insert({SlotEntryKind::kWriteTarget, first, static_cast<uint32_t>(count)}));
+  }
+  co_return co_await volume_.log.commit();
+}
+
 Task<Result<>> WriteTargets::add_unwritten_blocks(const ExtentTree& extents, uint64_t begin,
                                                   uint64_t end) {
-  CO_TRY(co_await volume_.log.wait_for_capacity());
+  std::vector<BlockRange> ranges;
   for (const Extent& extent : extents.find(begin, end)) {
-    if (extent.is_unwritten && volume_.has_format_2()) {
-      const Extent part = extent.clip_to(begin, end);
-      positions_.push_back(table_.insert({SlotEntryKind::kWriteTarget, part.value, part.length}));
+    if (const Extent part = extent.clip_to(begin, end); part.is_unwritten) {
+      ranges.push_back({part.value, part.length});
     }
   }
-  if (!positions_.empty()) {
-    CO_TRY(co_await volume_.log.commit());
-  }
-  co_return {};
+  return add_ranges(std::move(ranges));
 }
 
 }  // namespace rollfs

@@ -1,5 +1,5 @@
-// Lists blocks of a file in the slot table while they are written in place, so that the replay
-// after a failure withholds them.
+// Lists blocks outside the pool in the slot table while they are written or discarded, so that the
+// replay after a failure withholds them.
 #pragma once
 
 #include "fs/inode/extent_tree.h"
@@ -15,8 +15,9 @@ class WriteTargets {
   WriteTargets& operator=(const WriteTargets&) = delete;
   ~WriteTargets();
 
-  // Returns once the unwritten blocks that `extents` has in the file blocks [`begin`, `end`) are
-  // durably listed. Does nothing in format 1.
+  // Returns once `ranges` are durably listed. Does nothing in format 1.
+  Task<Result<>> add_ranges(std::vector<BlockRange> ranges);
+  // The same for the unwritten blocks that `extents` has in the file blocks [`begin`, `end`).
   Task<Result<>> add_unwritten_blocks(const ExtentTree& extents, uint64_t begin, uint64_t end);
 
  private:

@@ -110,6 +110,7 @@ Task<Result<DiskSession>> open_snapshot(Environment environment, DiskOpener open
   record_clean_shutdown(view);
   CO_TRY(co_await ViewStore(*disk, superblock).write_view(view));
   environment.random.fill_bytes(superblock.secret);
+  superblock.rotation = {};
   CO_TRY(co_await write_superblock(*disk, superblock));
   last_identity = identity;
   co_return DiskSession{std::move(disk), "127.0.0.1"};

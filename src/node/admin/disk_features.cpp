@@ -103,6 +103,16 @@ Task<Result<>> DiskFeatures::change_superblock(std::function<void(Superblock&)> 
   co_return co_await refresh_flags();
 }
 
+Task<Result<>> DiskFeatures::change_secrets(std::function<void(Superblock&)> change) {
+  const Mutex::Guard guard = co_await mutex_.lock();
+  if (!has_feature(usable_version_, kFormat2Feature)) {
+    co_return make_error(EPERM, "a rotation of the secret needs protocol {}, but {} is active",
+                         format_version(kFormat2Feature.first_version),
+                         format_version(usable_version_));
+  }
+  co_return co_await change_superblock(std::move(change));
+}
+
 void DiskFeatures::apply_view(const View& view) { usable_version_ = view.active_version; }
 
 Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
@@ -119,6 +129,10 @@ Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
   // The backup is written first, and can replace the superblock at any later time.
   const Result<Superblock> backup =
       co_await read_superblock_copy(disk_, superblock_.get_backup_offset().value_or(0));
+  if (superblock_.rotation.other_secret || (backup && backup->rotation.other_secret)) {
+    co_return make_error(
+        EPERM, "a rotation of the secret has begun; finish it with `rollfs secret rotate`");
+  }
   if (backup && backup->volume_id == superblock_.volume_id && backup->has_format_2) {
     co_return make_error(EPERM,
                          "the change to disk format 2 has begun; finish it with `rollfs upgrade "

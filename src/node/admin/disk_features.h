@@ -29,6 +29,8 @@ class DiskFeatures {
   Task<Result<>> record_device_identity();
   // Durably applies `change` to the stored superblock, and adopts the result.
   Task<Result<>> change_superblock(std::function<void(Superblock&)> change);
+  // The same for a step of a SecretRotation. Fails with EPERM while the protocol lacks that.
+  Task<Result<>> change_secrets(std::function<void(Superblock&)> change);
   // Adopts the flags that other nodes have set.
   Task<Result<>> refresh_flags();
   // Overwrites the superblock with its backup if it is damaged or outdated.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parse.h"
+#include "fs/space/trimmer.h"
 #include "membership/version_policy.h"
 #include "node/control/control_protocol.h"
 #include "node/control/format_status.h"
@@ -155,9 +156,41 @@ Task<Result<Json>> handle_evict_node(Node& node, ControlRequest request) {
   co_return Json{{"name", member.node_name}, {"node_id", member.id.slot}};
 }
 
+// The task ends with the incarnation.
+Task<Result<>> change_volume(Node& node, std::function<Task<Result<>>(Incarnation&)> start_task) {
+  return node.run_with_filesystem(
+      [&node, start = std::move(start_task)](ClusterFilesystem& /*filesystem*/) -> Task<Result<>> {
+        Incarnation& incarnation = *node.find_incarnation();
+        if (incarnation.is_snapshot()) {
+          return make_error(EROFS, "a snapshot mount cannot change its disk");
+        }
+        return start(incarnation);
+      });
+}
+
+Task<Result<Json>> handle_rotate_secret(Node& node, ControlRequest /*request*/) {
+  CO_TRY(co_await change_volume(
+      node, [](Incarnation& incarnation) { return incarnation.get_rotation().rotate_secret(); }));
+  co_return Json();
+}
+
+Task<Result<>> trim_volume(TrimProgress& progress, Incarnation& incarnation) {
+  progress =
+      CO_TRY(co_await incarnation.get_filesystem().get_trimmer().trim_from(progress.position));
+  co_return {};
+}
+
+Task<Result<Json>> handle_trim(Node& node, ControlRequest request) {
+  TrimProgress progress{CO_TRY(get_control_argument<uint64_t>(request.message, "position"))};
+  CO_TRY(co_await change_volume(node, std::bind_front(trim_volume, std::ref(progress))));
+  co_return Json{{"position", progress.position},
+                 {"end_position", progress.end_position},
+                 {"discarded_size", progress.discarded_size}};
+}
+
 Task<Result<Json>> handle_end_quarantine(Node& node, ControlRequest /*request*/) {
-  CO_TRY(co_await node.run_with_filesystem([&node](ClusterFilesystem& /*filesystem*/) {
-    return node.find_incarnation()->get_membership().end_quarantine();
+  CO_TRY(co_await change_volume(node, [](Incarnation& incarnation) {
+    return incarnation.get_membership().end_quarantine();
   }));
   co_return Json();
 }
@@ -187,6 +220,8 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
   commands.emplace(kEndQuarantineCommand, std::bind_front(handle_end_quarantine, std::ref(node)));
+  commands.emplace(kRotateSecretCommand, std::bind_front(handle_rotate_secret, std::ref(node)));
+  commands.emplace(kTrimCommand, std::bind_front(handle_trim, std::ref(node)));
   commands.emplace(kGrowCommand, std::bind_front(handle_grow, std::ref(node)));
   commands.emplace(kAdvanceAclsCommand, std::bind_front(handle_advance_acls, std::ref(node)));
 }

@@ -29,6 +29,12 @@ inline constexpr std::string_view kGrowCommand = "grow";
 // Takes "is_final", which selects AclStage::kEnabled instead of kEnabling.
 inline constexpr std::string_view kAdvanceAclsCommand = "advance_acls";
 
+// Returns once no member accepts the old secret.
+inline constexpr std::string_view kRotateSecretCommand = "rotate_secret";
+
+// Takes "position", and returns the fields of TrimProgress.
+inline constexpr std::string_view kTrimCommand = "trim";
+
 // `node` must outlive `commands`.
 void add_cluster_commands(ControlCommandTable& commands, Node& node);
 

@@ -54,9 +54,10 @@ class ReferenceClaimer {
     const DiskSession disk = CO_TRY(co_await mount_.open_disk());
     const Superblock superblock = CO_TRY(co_await read_superblock(*disk.device));
     CO_TRY(check_volume_id(superblock, mount_.volume_id));
-    secret_ = superblock.secret;
     ViewStore store(*disk.device, superblock);
     while (true) {
+      const Superblock current = CO_TRY(co_await read_superblock(*disk.device));
+      credentials_ = {current.secret, current.rotation.other_secret};
       const ViewPointer view = CO_TRY(co_await store.read_newest_view());
       if (std::exchange(view_, view) != view) {
         view_changed_.notify_all();
@@ -118,9 +119,10 @@ class ReferenceClaimer {
                               .first_range_index = static_cast<uint32_t>(first_index),
                               .ranges = {part.begin(), part.end()},
                               .cached_block_count = cached_block_count_});
-    const Bytes response = CO_TRY(co_await run_with_timeout(
-        environment_.loop, kCallTimeout,
-        perform_call(environment_, secret_, std::move(address), make_inspection_call(request))));
+    const Bytes response = CO_TRY(
+        co_await run_with_timeout(environment_.loop, kCallTimeout,
+                                  perform_call(environment_, credentials_, std::move(address),
+                                               make_inspection_call(request))));
     co_return ByteReader(response).read<Le32>().value();
   }
 
@@ -145,7 +147,7 @@ class ReferenceClaimer {
   Environment environment_;
   const ClaimingMount& mount_;
   uint64_t claim_id_ = environment_.random.generate_integer();
-  Secret secret_{};
+  PeerCredentials credentials_;
   ViewPointer view_;
   WaitQueue view_changed_;
   std::vector<RecordRange> ranges_;

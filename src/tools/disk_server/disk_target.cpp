@@ -129,7 +129,8 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
     return std::nullopt;
   }
   const DiskRequestHeader header = queue.commands_.begin()->second.request.header;
-  const bool may_be_held = has_holds_ && is_write_opcode(header.opcode);
+  const bool may_be_held =
+      has_holds_ && (is_write_opcode(header.opcode) || header.opcode == DiskOpcode::kDiscard);
   const bool is_exclusive = may_be_held || is_reservation_change(header.opcode);
   const auto exclusive_lock =
       is_exclusive ? std::unique_lock(mutex_) : std::unique_lock(mutex_, std::defer_lock);
@@ -214,7 +215,9 @@ Result<size_t> DiskTarget::release_writes() {
   const std::vector<DiskRequest> writes = held_writes_.take_writes();
   for (const auto& [header, data] : writes) {
     count_probe("disk.late_write");
-    TRY(cache_.write(header.argument, data.get_span(), Durability::kDurable));
+    TRY(header.opcode == DiskOpcode::kDiscard
+            ? image_.discard({header.argument, header.size})
+            : cache_.write(header.argument, data.get_span(), Durability::kDurable));
   }
   return writes.size();
 }

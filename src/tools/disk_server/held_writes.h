@@ -13,6 +13,7 @@ namespace rollfs {
 struct WriteHold {
   PathFailure failure = PathFailure::kFailover;
   std::function<bool(uint64_t offset, ByteSpan data)> selects_write;
+  bool includes_discards = false;  // They count as writes without data.
 };
 
 // Neither a preemption nor a new login aborts a held write, as in the backing store of LIO.
@@ -29,6 +30,7 @@ class HeldWrites {
   std::optional<PathFailure> match_write(const std::string& label, const DiskRequest& write) {
     const auto hold = holds_.find(label);
     if (hold == holds_.end() || held_size_ >= kMaxHeldSize ||
+        (write.header.opcode == DiskOpcode::kDiscard && !hold->second.includes_discards) ||
         !hold->second.selects_write(write.header.argument, write.payload.get_span())) {
       return std::nullopt;
     }

@@ -22,10 +22,11 @@ from concurrent.futures import ThreadPoolExecutor
 from fault_cluster import BINARY, Cluster, exit_with_verdict, get_time, read_file, write_file
 
 CLONE_NEWNET, SIOCSIFFLAGS, IFF_UP = 0x40000000, 0x8914, 1
-HOST, MARKER = "127.0.0.1", b"record"
+# Frames are encrypted, so only its size shows that one carries a record.
+HOST, MARKER = "127.0.0.1", b"record" * 500
 FAULT_INTERVAL, MIN_RECORD_COUNT, TIMEOUT = 0.5, 200, 120
 
-# Each gets a frame with its size prefix, and the offset of MARKER.
+# Each gets a frame with its size prefix, and an offset in it.
 FAULTS: list[Callable[[bytes, int], bytes]] = [
     lambda frame, offset: frame[:offset] + b"R" + frame[offset + 1 :],
     lambda frame, offset: frame[:offset] + frame[offset + 4 :],
@@ -43,11 +44,15 @@ class Proxy:
 
     def alter_frame(self, frame: bytes, source: socket.socket) -> bytes:
         with self.mutex:
-            if not self.pending_faults or MARKER not in frame or get_time() < self.next_fault_time:
+            if (
+                not self.pending_faults
+                or len(frame) < len(MARKER)
+                or get_time() < self.next_fault_time
+            ):
                 return frame
             self.next_fault_time = get_time() + FAULT_INTERVAL
             self.altered_sockets.add(source)
-            return self.pending_faults.pop()(frame, frame.index(MARKER))
+            return self.pending_faults.pop()(frame, len(frame) // 2)
 
     def forward_frames(self, source: socket.socket, target: socket.socket, is_peer: bool) -> None:
         with contextlib.suppress(OSError), source.makefile("rb") as stream:
