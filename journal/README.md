@@ -115,6 +115,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [bulk-transfers](bulk-transfers.md): Sequential transfers and small writes
 - [stream-threads](stream-threads.md): Threads for sustained transfers, and the priority of small calls
 - [cache-budget](cache-budget.md): One memory budget for all caches
+- [job-isolation](job-isolation.md): Fair queuing among jobs, and the pruning of directories
 - [large-volumes](large-volumes.md): Forty million files
 - [scale](scale.md): A thousand nodes, and 64 machines
 - [peers](peers.md): Method and profiles of the comparison with other filesystems

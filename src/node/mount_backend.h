@@ -41,6 +41,8 @@ class MountBackend {
   // True if the lease has lapsed although the other members have not evicted this node. If that
   // lasts, none of them can use the disk either.
   [[nodiscard]] virtual bool is_waiting_for_disk() = 0;
+  // True if a member is a suspect or awaits its recovery.
+  [[nodiscard]] virtual bool has_unreachable_node() { return false; }
   // True if a log is too damaged to be replayed, so that its locks are never released. Call it
   // periodically while a request is overdue; the first calls only start the check.
   [[nodiscard]] virtual bool has_damaged_log() { return false; }

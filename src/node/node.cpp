@@ -296,6 +296,11 @@ class RejoiningNode final : public Node {
            is_acknowledged_by_peers(*incarnation_);
   }
 
+  [[nodiscard]] bool has_unreachable_node() override {
+    return state_ == NodeState::kServing &&
+           incarnation_->get_membership().get_view()->has_unreachable_node();
+  }
+
   [[nodiscard]] bool has_damaged_log() override {
     return state_ == NodeState::kServing && incarnation_->has_damaged_log();
   }

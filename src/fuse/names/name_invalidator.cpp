@@ -15,7 +15,7 @@ constexpr size_t kLookupScanLength = 8;
 // The limit also falls while there is no lookup, when file data needs the memory.
 constexpr size_t kLimitChangeScanLength = 1024;
 constexpr Duration kFullPruningInterval = 1s;
-constexpr Duration kDirectoryExcessTimeout = 10s;
+constexpr Duration kDirectoryExcessTimeout = 2s;
 // A directory has twice the locks of a file, and three times its cached objects.
 constexpr size_t kDirectoryWeight = 3;
 

@@ -203,6 +203,9 @@ Name Operations::find_only_name(KernelInodeId inode) const {
 Task<Result<Reply>> Operations::write(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_write_in>();
+  if (arguments.get_remaining().empty()) {  // A rejoin has interrupted the delay of the reply.
+    co_return Reply{.body = fuse_write_out{.size = input.size}};
+  }
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_open_file(inode, input.fh));
   RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
@@ -231,6 +234,7 @@ Task<Result<Reply>> Operations::write(Request& request) {
   if ((input.flags & O_DSYNC) != 0) {  // O_SYNC includes this bit.
     CO_TRY(co_await filesystem_.synchronize(id));
   }
+  co_await throttle_.delay_write_reply(request);
   co_return Reply{.body = fuse_write_out{.size = input.size}};
 }
 

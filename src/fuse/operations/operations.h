@@ -14,6 +14,7 @@
 #include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
 #include "fuse/protocol/request.h"
+#include "fuse/protocol/request_throttle.h"
 
 namespace rollfs {
 
@@ -29,8 +30,8 @@ class Operations {
   Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache,
-             PermissionSynchronizer& permissions, bool has_acls, std::function<bool()> is_frozen,
-             uint64_t mount_flags)
+             PermissionSynchronizer& permissions, RequestThrottle& throttle, bool has_acls,
+             std::function<bool()> is_frozen, uint64_t mount_flags)
       : loop_(loop),
         workers_(workers),
         worker_(worker),
@@ -41,6 +42,7 @@ class Operations {
         pages_(pages),
         metadata_cache_(metadata_cache),
         permissions_(permissions),
+        throttle_(throttle),
         access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
         has_acls_(has_acls) {}
@@ -208,6 +210,7 @@ class Operations {
   PageInvalidator& pages_;
   KernelMetadataCache& metadata_cache_;
   PermissionSynchronizer& permissions_;
+  RequestThrottle& throttle_;
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};

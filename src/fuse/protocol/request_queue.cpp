@@ -19,18 +19,6 @@ Buffer allocate_request_buffer() {
   return buffer.slice(round_up(address, kAlignment) - address, kBufferSize);
 }
 
-size_t get_read_size(const Request& request) {
-  switch (request.header.opcode) {
-    case FUSE_READ:
-      return request.get_argument<fuse_read_in>().size;
-    case FUSE_COPY_FILE_RANGE:
-      return std::min<uint64_t>(request.get_argument<fuse_copy_file_range_in>().len,
-                                Filesystem::kMaxTransferSize);
-    default:
-      return 0;
-  }
-}
-
 }  // namespace
 
 Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
@@ -66,26 +54,37 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
     request->large_storage = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
-  add_memory(*request);
+  set_memory_size(*request, request->large_storage.size());
   return request;
 }
 
-void RequestQueue::add_memory(PendingRequest& request) {
-  request.memory_size = request.large_storage.size() + get_read_size(request);
-  memory_size_ += request.memory_size;
+void RequestQueue::set_memory_size(PendingRequest& request, size_t size) {
+  if (size < request.memory_size) {
+    memory_released_.notify_all();
+  }
+  memory_size_ += size - std::exchange(request.memory_size, size);
   peak_memory_size_ = std::max(peak_memory_size_, memory_size_);
 }
 
-void RequestQueue::erase(Iterator request) {
-  if (request->memory_size > 0) {
-    memory_size_ -= request->memory_size;
-    memory_released_.notify_all();
-  }
-  Buffer buffer = std::exchange(request->large_storage, {});
-  if (!std::exchange(request->is_storage_shared, false) && buffer.size() == kBufferSize &&
+void RequestQueue::discard_write_data(PendingRequest& request) {
+  const auto input = request.get_argument<fuse_write_in>();
+  std::ranges::copy(as_message(input), request.inline_storage.begin());
+  request.arguments = std::span(request.inline_storage).first(sizeof(input));
+  release_memory(request);
+}
+
+void RequestQueue::release_memory(PendingRequest& request) {
+  set_memory_size(request, 0);
+  Buffer buffer = std::exchange(request.large_storage, {});
+  if (!std::exchange(request.is_storage_shared, false) && buffer.size() == kBufferSize &&
       spare_buffers_.size() < kMaxSpareBufferCount) {
     spare_buffers_.push_back(std::move(buffer));
   }
+}
+
+void RequestQueue::erase(Iterator request) {
+  release_memory(*request);
+  request->transfer.reset();
   if (spare_requests_.size() < kMaxSpareRequestCount) {
     spare_requests_.splice(spare_requests_.begin(), requests_, request);
   } else {
@@ -111,7 +110,7 @@ void RequestQueue::restore_state(SnapshotReader& reader) {
     request.state = RequestState::kWaiting;
     request.is_interrupted = true;  // The predecessor may have read the INTERRUPT.
     request.position = std::prev(end());
-    add_memory(request);
+    set_memory_size(request, request.large_storage.size());
   }
 }
 

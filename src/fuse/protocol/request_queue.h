@@ -8,6 +8,7 @@
 #include "base/snapshot.h"
 #include "fuse/protocol/request.h"
 #include "fuse/recovery/recovery_memory.h"
+#include "node/frontend/fair_queue.h"
 #include "node/frontend/request_scheduler.h"
 
 namespace rollfs {
@@ -15,7 +16,8 @@ namespace rollfs {
 struct PendingRequest : Request, ScheduledRequest {
   bool is_interrupted = false;             // Its thread has received a signal.
   bool has_refreshed_permissions = false;  // See PermissionSynchronizer.
-  size_t memory_size = 0;  // Of `large_storage`, and of the data that the request will read.
+  size_t memory_size = 0;  // Of `large_storage`, or of the data that the request is reading.
+  std::optional<FairQueue::Transfer> transfer;
   // Holds `receipt`. Null unless the request is a change, and the session has a RecoveryMemory.
   RecordedChange* recorded_change = nullptr;
   std::list<PendingRequest>::iterator position;
@@ -39,6 +41,8 @@ class RequestQueue {
   // Appends the next request of the kernel. Returns end() if there is none.
   Result<Iterator> read_request(FuseChannel channel);
   void erase(Iterator request);
+  void set_memory_size(PendingRequest& request, size_t size);
+  void discard_write_data(PendingRequest& request);
 
   [[nodiscard]] size_t get_memory_size() const { return memory_size_; }
   // Returns the highest memory size since the previous call.
@@ -53,7 +57,7 @@ class RequestQueue {
   Iterator end() { return requests_.end(); }
 
  private:
-  void add_memory(PendingRequest& request);
+  void release_memory(PendingRequest& request);
 
   std::list<PendingRequest> requests_;
   std::list<PendingRequest> spare_requests_;

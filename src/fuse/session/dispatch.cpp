@@ -21,6 +21,7 @@ Task<Result<>> KernelSession::receive_requests() {
     }
     const RequestIterator request = CO_TRY(requests_.read_request(channel_));
     if (request == requests_.end()) {
+      throttle_.record_idle();
       slice_end.reset();
       co_await channel_watch_->readable.wait();
       continue;

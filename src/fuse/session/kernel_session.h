@@ -142,6 +142,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // scheduling.cpp
   void submit_request(PendingRequest& request);
   Task<> execute_request(ScheduledRequest& request) override;
+  Task<> execute_in_turn(PendingRequest& request);
+  Task<> run_or_resume(PendingRequest& request);
   void fail_request(ScheduledRequest& request, int error_code) override;
   void fail_page_reads(KernelInodeId inode);
   void discard_result(ScheduledRequest& request) override;
@@ -186,6 +188,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   InitResponder init_responder_;
   InodeTable table_;
+  // The elements of `requests_` refer to it.
+  RequestThrottle throttle_{loop_, requests_, [this] { return !memory_limiter_.is_half_full(); }};
   RequestQueue requests_;
   std::array<uint64_t, FUSE_TMPFILE + 1> request_counts_{};
   RequestStatistics statistics_;

@@ -32,9 +32,8 @@ class RequestMemoryLimiter {
     return is_over_limit();
   }
   // True while the kernel may have requests that are left unread.
-  [[nodiscard]] bool is_over_limit() const {
-    return dependencies_.requests.get_memory_size() >= max_memory_size_;
-  }
+  [[nodiscard]] bool is_over_limit() const { return has_reached(max_memory_size_); }
+  [[nodiscard]] bool is_half_full() const { return has_reached(max_memory_size_ / 2); }
   Task<> wait_for_memory();
   // Returns a time by which the kernel had queued `request`, which has just been read.
   TimePoint estimate_arrival_time(const Request& request, TimePoint now) {
@@ -49,6 +48,11 @@ class RequestMemoryLimiter {
   Task<> trim_after_bursts();
 
  private:
+  // Requests that wait for a lost node must not block the others.
+  [[nodiscard]] bool has_reached(size_t limit) const {
+    return dependencies_.requests.get_memory_size() >= limit &&
+           !dependencies_.scheduler.has_unreachable_node();
+  }
   void send_time_marker(TimePoint now);
   TimePoint take_marker_time(const Request& request);
 

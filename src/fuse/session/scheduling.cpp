@@ -49,8 +49,17 @@ void KernelSession::submit_request(PendingRequest& request) {
 
 Task<> KernelSession::execute_request(ScheduledRequest& request) {
   PendingRequest& pending = to_pending(request);
-  return pending.is_resent() || may_have_effect(pending.receipt) ? resume_request(pending)
-                                                                 : run_request(pending);
+  return throttle_.try_start(pending) ? run_or_resume(pending) : execute_in_turn(pending);
+}
+
+Task<> KernelSession::execute_in_turn(PendingRequest& request) {
+  co_await throttle_.start_in_turn(request);
+  co_await run_or_resume(request);
+}
+
+Task<> KernelSession::run_or_resume(PendingRequest& request) {
+  return request.is_resent() || may_have_effect(request.receipt) ? resume_request(request)
+                                                                 : run_request(request);
 }
 
 void KernelSession::fail_request(ScheduledRequest& request, int error_code) {

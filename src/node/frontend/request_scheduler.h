@@ -84,6 +84,9 @@ class RequestScheduler {
   Task<> wait_for_lease();
   // True if the node has a filesystem with all references, and a lease.
   [[nodiscard]] bool can_serve() const { return is_attached_ && has_lease(); }
+  [[nodiscard]] bool has_unreachable_node() const {
+    return can_serve() && backend_->has_unreachable_node();
+  }
   // True if a request must fail with EIO. Call it periodically once the timeout has passed.
   [[nodiscard]] bool has_timed_out(TimePoint arrival_time);
 
