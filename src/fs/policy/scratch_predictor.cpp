@@ -54,7 +54,9 @@ bool ScratchPredictor::predict_scratch_file(const LockedDirectory& directory, co
 void ScratchPredictor::record_creation(InodeId id, const NewFile& file, InodeId parent,
                                        uint64_t name_hash, std::optional<Timestamp> late_time) {
   if (can_be_scratch_file(file)) {
-    candidates_[id.number] = {id, parent, name_hash, volume_.get_loop().get_time(), late_time};
+    candidates_[id.number] = {id,        parent,
+                              name_hash, volume_.get_loop().get_time(),
+                              late_time, volume_.log.get_commit_mark()};
     candidate_added_.notify_all();
   }
 }
@@ -145,6 +147,11 @@ Task<Result<>> ScratchPredictor::publish_old_names() {
   for (const auto& [number, candidate] : candidates_) {
     const Duration age = now - candidate.creation_time;
     const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number);
+    // A create that waits for a slow commit holds up the unlinks. A publication would make the
+    // other nodes wait for that disk path too.
+    if (parent && age >= kQueuedUnlinkDelay && !volume_.log.is_durable(candidate.creation_mark)) {
+      parent->delayed_unlink_time = now;
+    }
     if (age >= kMaxCandidateAge) {
       publications.push_back(confirm_name(candidate.id));
     } else if (candidate.late_time && age >= kMaxNameDuration - kExpiryInterval &&

@@ -49,6 +49,7 @@ class ScratchPredictor {
     uint64_t name_hash = 0;
     TimePoint creation_time;
     std::optional<Timestamp> late_time;
+    WriteAheadLog::CommitMark creation_mark;
     bool is_lasting = false;  // It remains only until `late_time` is published.
   };
 
