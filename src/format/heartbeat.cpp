@@ -33,6 +33,8 @@ static_assert(sizeof(PackedUnreachablePeer) == 4);
 struct PackedObservations {
   static constexpr uint8_t kHasOutage = 1;
   static constexpr uint8_t kHasRecovery = 2;
+  static constexpr uint8_t kHasLag = 4;
+  static constexpr uint8_t kHasStall = 8;
   static constexpr uint8_t kHasIssueTime = 16;
 
   uint8_t flags;
@@ -48,6 +50,18 @@ struct PackedSilentMember {
   Le16 duration;
 };
 static_assert(sizeof(PackedSilentMember) == 6);
+
+struct PackedLag {
+  static constexpr uint8_t kIsDiskBusy = 1;
+  static constexpr uint8_t kIsCpuBusy = 2;
+  static constexpr uint8_t kHasFailedPeerLink = 4;
+
+  Le16 disk_latency_ms;
+  Le16 run_delay_ms;
+  uint8_t coordinator_delay;
+  uint8_t flags;
+};
+static_assert(sizeof(PackedLag) == 6);
 
 uint16_t encode_flags(const Heartbeat& heartbeat) {
   const ProtocolVersion version = heartbeat.active_version.value_or(ProtocolVersion{});
@@ -68,11 +82,47 @@ uint16_t encode_duration(Duration duration) {
 
 Duration decode_duration(Le16 duration) { return duration.value() * kDurationUnit; }
 
+PackedLag pack_lag(const LagReport& lag) {
+  const int flags = (lag.is_disk_busy ? PackedLag::kIsDiskBusy : 0) |
+                    (lag.is_cpu_busy ? PackedLag::kIsCpuBusy : 0) |
+                    (lag.has_failed_peer_link ? PackedLag::kHasFailedPeerLink : 0);
+  return {std::min<int64_t>(lag.disk_latency / 1ms, UINT16_MAX),
+          std::min<int64_t>(lag.run_delay / 1ms, UINT16_MAX),
+          static_cast<uint8_t>(std::min<int>(encode_duration(lag.coordinator_delay), UINT8_MAX)),
+          static_cast<uint8_t>(flags)};
+}
+
+LagReport unpack_lag(const PackedLag& packed) {
+  return {.disk_latency = packed.disk_latency_ms.value() * 1ms,
+          .run_delay = packed.run_delay_ms.value() * 1ms,
+          .coordinator_delay = decode_duration(packed.coordinator_delay),
+          .is_disk_busy = (packed.flags & PackedLag::kIsDiskBusy) != 0,
+          .is_cpu_busy = (packed.flags & PackedLag::kIsCpuBusy) != 0,
+          .has_failed_peer_link = (packed.flags & PackedLag::kHasFailedPeerLink) != 0};
+}
+
+void append_keys(Bytes& output, const std::vector<WaitKey>& keys) {
+  CHECK(keys.size() <= StallReport::kMaxKeyCount);
+  append_packed(output, static_cast<uint8_t>(keys.size()));
+  for (const WaitKey key : keys) {
+    append_packed(output, Le32(key));
+  }
+}
+
+std::vector<WaitKey> read_keys(ByteReader& reader) {
+  std::vector<WaitKey> keys(reader.read<uint8_t>());
+  std::ranges::generate(keys, [&] { return reader.read<Le32>().value(); });
+  keys.resize(std::min(keys.size(), StallReport::kMaxKeyCount));
+  return keys;
+}
+
 void encode_observations(const Heartbeat& heartbeat, Bytes& output) {
   CHECK(heartbeat.silent_members.size() <= Heartbeat::kMaxSilentMemberCount);
   const OutageReport outage = heartbeat.outage.value_or(OutageReport{});
   const int flags = (heartbeat.outage ? PackedObservations::kHasOutage : 0) |
                     (outage.has_recovery ? PackedObservations::kHasRecovery : 0) |
+                    (heartbeat.lag ? PackedObservations::kHasLag : 0) |
+                    (heartbeat.stall ? PackedObservations::kHasStall : 0) |
                     (heartbeat.issue_time ? PackedObservations::kHasIssueTime : 0);
   append_packed(output, PackedObservations{.flags = static_cast<uint8_t>(flags),
                                            .silent_member_count = static_cast<uint8_t>(
@@ -82,6 +132,14 @@ void encode_observations(const Heartbeat& heartbeat, Bytes& output) {
   for (const SilentMember& member : heartbeat.silent_members) {
     append_packed(
         output, PackedSilentMember{member.slot, member.sequence, encode_duration(member.duration)});
+  }
+  if (heartbeat.lag) {
+    append_packed(output, pack_lag(*heartbeat.lag));
+  }
+  if (heartbeat.stall) {
+    append_packed(output, Le16(encode_duration(heartbeat.stall->local_stall)));
+    append_keys(output, heartbeat.stall->blocked_keys);
+    append_keys(output, heartbeat.stall->awaited_keys);
   }
   if (heartbeat.issue_time) {
     append_packed(output, Le64(heartbeat.issue_time->time_since_epoch().count()));
@@ -99,6 +157,12 @@ void decode_observations(ByteReader& reader, Heartbeat& heartbeat) {
     const auto member = reader.read<PackedSilentMember>();
     heartbeat.silent_members.push_back(
         {member.slot, member.sequence, decode_duration(member.duration)});
+  }
+  if ((packed.flags & PackedObservations::kHasLag) != 0) {
+    heartbeat.lag = unpack_lag(reader.read<PackedLag>());
+  }
+  if ((packed.flags & PackedObservations::kHasStall) != 0) {
+    heartbeat.stall = {decode_duration(reader.read<Le16>()), read_keys(reader), read_keys(reader)};
   }
   if ((packed.flags & PackedObservations::kHasIssueTime) != 0) {
     const uint64_t time = reader.read<Le64>();
@@ -120,7 +184,8 @@ Bytes encode_heartbeat(const Heartbeat& heartbeat, const Superblock& superblock)
     append_packed(metadata.payload,
                   PackedUnreachablePeer{peer.slot, encode_duration(peer.duration)});
   }
-  if (heartbeat.outage || !heartbeat.silent_members.empty() || heartbeat.issue_time) {
+  if (heartbeat.outage || !heartbeat.silent_members.empty() || heartbeat.lag || heartbeat.stall ||
+      heartbeat.issue_time) {
     encode_observations(heartbeat, metadata.payload);
   }
   Bytes sector(superblock.sector_size);

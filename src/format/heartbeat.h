@@ -33,6 +33,35 @@ struct OutageReport {
   bool operator==(const OutageReport&) const = default;
 };
 
+// How promptly the writer has worked since its previous heartbeat.
+struct LagReport {
+  Duration disk_latency{};  // Of that heartbeat.
+  Duration run_delay{};     // The mean lateness of timers.
+  // The age of an unacknowledged message, if the link to the coordinator has hardly worked.
+  Duration coordinator_delay{};
+  bool is_disk_busy = false;
+  bool is_cpu_busy = false;
+  bool has_failed_peer_link = false;  // To a member other than the coordinator.
+
+  bool operator==(const LagReport&) const = default;
+};
+
+// Identifies a lock, or a request about a file. Keys ascend in the order of acquisition.
+using WaitKey = uint32_t;
+
+// Other members have waited for the writer for at least kMinAge.
+struct StallReport {
+  static constexpr Duration kMinAge = 5s;
+  static constexpr size_t kMaxKeyCount = 46;  // Both lists take the space of the unreachable peers.
+
+  // The longest of those waits, as far as the writer awaited neither a peer nor the disk.
+  Duration local_stall{};
+  std::vector<WaitKey> blocked_keys;
+  std::vector<WaitKey> awaited_keys;  // By the writer, also for at least kMinAge.
+
+  bool operator==(const StallReport&) const = default;
+};
+
 struct Heartbeat {
   // Fits the smallest sector, and exceeds the number of masters.
   static constexpr size_t kMaxUnreachablePeerCount = 96;
@@ -48,6 +77,9 @@ struct Heartbeat {
   std::vector<SilentMember> silent_members;
   // That of view `view_epoch`, if the member has installed it. Releases before 1.3.0 omit it.
   std::optional<ProtocolVersion> active_version;
+  // These need protocol 1.3.
+  std::optional<LagReport> lag;
+  std::optional<StallReport> stall;  // Only if `unreachable_peers` is empty.
   // On the writer's clock. Releases before 1.3.0 omit it. See HeartbeatWriter.
   std::optional<TimePoint> issue_time;
 

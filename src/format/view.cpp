@@ -40,8 +40,13 @@ std::span<const BackupAssignment> View::get_backups(SlotIndex owner) const {
   return {range.begin(), range.end()};
 }
 
+const EvictionRecord* View::find_eviction(std::string_view node_name) const {
+  const auto record = std::ranges::find(evictions, node_name, &EvictionRecord::node_name);
+  return record == evictions.end() ? nullptr : &*record;
+}
+
 bool View::has_unreachable_node() const {
-  return !recoveries.empty() || std::ranges::any_of(members, &Member::is_suspect);
+  return !recoveries.empty() || std::ranges::any_of(members, &Member::is_unreachable);
 }
 
 bool View::is_unreachable(NodeId id) const {

@@ -10,6 +10,7 @@
 #include "base/node_id.h"
 #include "base/units.h"
 #include "format/quarantine.h"
+#include "format/verdicts.h"
 
 namespace rollfs {
 
@@ -37,9 +38,11 @@ struct Member {
   std::vector<ProtocolVersion> supported_versions;
   std::string node_name;  // The name of its RegisteredNode.
   MasterPreference master_preference = MasterPreference::kDefault;
-  bool is_suspect = false;  // The coordinator has recently failed to reach it.
+  bool is_suspect = false;  // The coordinator has recently failed to reach it, or it lags.
+  LagCause lag_cause = LagCause::kNone;  // Of a suspect that is reachable.
 
   bool operator==(const Member&) const = default;
+  [[nodiscard]] bool is_unreachable() const { return is_suspect && lag_cause == LagCause::kNone; }
 };
 
 // An evicted member whose log is not replayed yet. Its locks are still held.
@@ -95,6 +98,7 @@ struct View {
   std::vector<RegisteredNode> registered_nodes;  // Sorted by name.
   std::vector<BackupAssignment> backups;         // Sorted.
   Quarantine quarantine;                         // Empty before protocol 1.3.
+  std::vector<EvictionRecord> evictions;         // The latest, sorted by name. Empty before 1.3.
 
   bool operator==(const View&) const = default;
 
@@ -103,11 +107,13 @@ struct View {
   [[nodiscard]] const Member* find_member_in_slot(SlotIndex slot) const;
   [[nodiscard]] const Member* find_member_with_key(uint64_t reservation_key) const;
   [[nodiscard]] const PendingRecovery* find_recovery(NodeId id) const;
+  [[nodiscard]] const EvictionRecord* find_eviction(std::string_view node_name) const;
 
   [[nodiscard]] std::vector<NodeId> get_member_ids() const;
   [[nodiscard]] std::span<const BackupAssignment> get_backups(SlotIndex owner) const;
   // True for a suspect and for a pending recovery: both hold locks, and may never report them.
   [[nodiscard]] bool is_unreachable(NodeId id) const;
+  // Ignores the suspects that only lag, since that can last for long.
   [[nodiscard]] bool has_unreachable_node() const;
   // True if every log is empty and no node uses the volume.
   [[nodiscard]] bool is_clean_shutdown() const { return members.empty() && recoveries.empty(); }

@@ -14,6 +14,7 @@ constexpr uint64_t kViewMagic = 0x574549564c4c4f52;  // "ROLLVIEW"
 
 constexpr uint32_t kHasQuarantineFlag = 1;
 constexpr uint32_t kExhaustedQuarantineFlag = 2;
+constexpr uint32_t kHasEvictionsFlag = 4;
 
 struct PackedRecordHeader {
   Le64 magic;
@@ -46,7 +47,7 @@ struct PackedMember {
   Le64 reservation_key;
   Le16 port;
   uint8_t master_preference;
-  uint8_t is_suspect;
+  uint8_t suspicion;  // 0, or 1 plus the LagCause.
 };
 static_assert(sizeof(PackedMember) == 22);
 
@@ -116,6 +117,16 @@ RegisteredNode read_registered_node(ByteReader& reader) {
   return {read_short_string(reader), read_versions(reader)};
 }
 
+void append_eviction(Bytes& output, const EvictionRecord& record) {
+  append_short_string(output, record.node_name);
+  append_packed(output, Le64(record.epoch));
+  append_packed(output, static_cast<uint8_t>(record.cause));
+}
+
+EvictionRecord read_eviction(ByteReader& reader) {
+  return {read_short_string(reader), reader.read<Le64>(), EvictionCause{reader.read<uint8_t>()}};
+}
+
 void append_backup(Bytes& output, const BackupAssignment& assignment) {
   append_packed(output, PackedBackup{assignment.owner, assignment.backup, assignment.epoch});
 }
@@ -154,6 +165,7 @@ std::pair<SlotIndex, SlotIndex> get_sort_key(const BackupAssignment& assignment)
 SlotIndex get_sort_key(const Member& member) { return member.id.slot; }
 SlotIndex get_sort_key(const PendingRecovery& recovery) { return recovery.id.slot; }
 std::string_view get_sort_key(const RegisteredNode& node) { return node.name; }
+std::string_view get_sort_key(const EvictionRecord& record) { return record.node_name; }
 
 constexpr auto kSortOrder = [](const auto& left, const auto& right) {
   return get_sort_key(left) < get_sort_key(right);
@@ -247,9 +259,11 @@ std::vector<ProtocolVersion> read_versions(ByteReader& reader) {
 }
 
 void append_member(Bytes& output, const Member& member) {
-  append_packed(output, PackedMember{PackedNodeId::pack(member.id), member.reservation_key,
-                                     member.port, static_cast<uint8_t>(member.master_preference),
-                                     static_cast<uint8_t>(member.is_suspect)});
+  append_packed(output,
+                PackedMember{PackedNodeId::pack(member.id), member.reservation_key, member.port,
+                             static_cast<uint8_t>(member.master_preference),
+                             static_cast<uint8_t>(
+                                 member.is_suspect ? 1 + static_cast<int>(member.lag_cause) : 0)});
   append_short_string(output, member.host);
   append_short_string(output, member.software_version);
   append_versions(output, member.supported_versions);
@@ -266,7 +280,8 @@ Member read_member(ByteReader& reader) {
           .supported_versions = read_versions(reader),
           .node_name = read_short_string(reader),
           .master_preference = MasterPreference{packed.master_preference},
-          .is_suspect = packed.is_suspect != 0};
+          .is_suspect = packed.suspicion != 0,
+          .lag_cause = static_cast<LagCause>(std::max(packed.suspicion - 1, 0))};
 }
 
 Bytes encode_view_delta(const View& base, const View& view) {
@@ -276,7 +291,8 @@ Bytes encode_view_delta(const View& base, const View& view) {
                             .epoch = view.epoch,
                             .active_version = PackedVersion::pack(view.active_version),
                             .flags = (has_quarantine ? kHasQuarantineFlag : 0) |
-                                     (view.quarantine.is_exhausted ? kExhaustedQuarantineFlag : 0),
+                                     (view.quarantine.is_exhausted ? kExhaustedQuarantineFlag : 0) |
+                                     (view.evictions.empty() ? 0 : kHasEvictionsFlag),
                             .coordinator = PackedNodeId::pack(view.coordinator),
                             .writer_key = view.writer_key,
                             .used_slot_count = view.used_slot_count,
@@ -304,13 +320,16 @@ Bytes encode_view_delta(const View& base, const View& view) {
     append_list_delta(output, base.quarantine.redirections, view.quarantine.redirections,
                       append_redirection);
   }
+  if (!view.evictions.empty()) {
+    append_list_delta(output, base.evictions, view.evictions, append_eviction);
+  }
   return output;
 }
 
 Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_count) {
   ByteReader reader(delta);
   const auto fields = reader.read<PackedViewFields>();
-  if ((fields.flags & ~(kHasQuarantineFlag | kExhaustedQuarantineFlag)) != 0) {
+  if ((fields.flags & ~(kHasQuarantineFlag | kExhaustedQuarantineFlag | kHasEvictionsFlag)) != 0) {
     return make_error(kErrorCorrupt, "view has unknown flags {:#x}", fields.flags.value());
   }
   View view{.epoch = fields.epoch,
@@ -344,6 +363,9 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
     view.quarantine.redirections =
         TRY(apply_list_delta(reader, base.quarantine.redirections, read_redirection));
   }
+  if ((fields.flags & kHasEvictionsFlag) != 0) {
+    view.evictions = TRY(apply_list_delta(reader, base.evictions, read_eviction));
+  }
   if (!reader.is_complete()) {
     return make_error(kErrorCorrupt, "view of {} bytes is truncated or too long", delta.size());
   }
@@ -357,6 +379,9 @@ uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch) {
 
 size_t get_max_view_record_size(const View& view) {
   constexpr size_t kEntryOverhead = 32;  // Covers the fixed fields and lengths of any entry.
+  // The first block has room for these beside the fixed fields.
+  static_assert(kMaxEvictionRecordCount * (kEntryOverhead + kMaxViewFieldLength) <
+                kBlockSize - 512);
   size_t size = kBlockSize + get_encoded_size(view.quarantine) +
                 (kShardCount * sizeof(PackedShard)) + (view.recoveries.size() * kEntryOverhead) +
                 (view.used_slot_count * kMaxBackupCount * sizeof(PackedBackup));

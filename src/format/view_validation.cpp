@@ -45,10 +45,17 @@ Result<> validate_view(const View& view, SlotIndex slot_count) {
   if (!is_valid_quarantine(view.quarantine)) {
     return make_error(kErrorCorrupt, "view {} has an invalid range in its quarantine", view.epoch);
   }
+  if (view.evictions.size() > kMaxEvictionRecordCount ||
+      std::ranges::any_of(view.evictions, [](const auto& record) {
+        return record.cause > EvictionCause::kDeadlock;
+      })) {
+    return make_error(kErrorCorrupt, "view {} has an invalid list of evictions", view.epoch);
+  }
   std::vector<bool> has_member(view.used_slot_count);
   for (const Member& member : view.members) {
     if (member.id.slot >= has_member.size() || member.id.incarnation == 0 ||
-        member.master_preference > MasterPreference::kNever) {
+        member.master_preference > MasterPreference::kNever ||
+        member.lag_cause > LagCause::kSlowLink) {
       return make_error(kErrorCorrupt, "view {} has an invalid member in slot {}", view.epoch,
                         member.id.slot);
     }

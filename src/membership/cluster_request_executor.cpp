@@ -25,6 +25,12 @@ Result<> switch_version(View& next, const View& voters, ProtocolVersion target) 
   if (!has_feature(target, kQuarantineFeature)) {
     next.quarantine = {};  // Only disk format 2, which forbids a rollback, has redirections.
   }
+  if (!has_feature(target, kSlowMemberFeature)) {
+    next.evictions.clear();
+    for (Member& member : next.members) {
+      member.lag_cause = LagCause::kNone;
+    }
+  }
   return {};
 }
 

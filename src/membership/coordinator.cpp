@@ -186,7 +186,8 @@ void Coordinator::remove_members(View& next, const ClusterHealth& cluster) {
   for (const NodeId id : cluster.leaving) {
     remove_member(next, id);
   }
-  std::map<NodeId, EvictionCause> evictions = std::exchange(required_evictions_, {});
+  std::map<NodeId, EvictionCause> evictions = std::exchange(member_.get_depositions(), {});
+  evictions.merge(std::exchange(required_evictions_, {}));
   evictions.insert(cluster.evictions.begin(), cluster.evictions.end());
   for (const NodeId id : requests_.get_requested_evictions()) {
     evictions.emplace(id, EvictionCause::kRequested);
@@ -199,12 +200,13 @@ void Coordinator::remove_members(View& next, const ClusterHealth& cluster) {
 }
 
 void Coordinator::evict_for_cause(View& next, NodeId id, EvictionCause cause) {
-  const std::string& node_name = next.find_member(id)->node_name;
+  const std::string node_name = next.find_member(id)->node_name;
   count_probe(fmt::format("membership.evicted.{}", format_eviction_cause(cause)));
   log_warning("view {} evicts node {} ({}): {}", next.epoch, id.slot, node_name,
               explain_eviction_cause(cause, next.timeouts));
   backoff_.record_eviction(node_name, cause, context_.loop.get_time());
   evict_member(next, id);
+  record_eviction(next, node_name, cause);
 }
 
 Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
@@ -270,7 +272,10 @@ void Coordinator::update_recoveries(View& next, const ClusterHealth& cluster) {
     return;
   }
   std::vector<NodeId> candidates = cluster.reachable;
-  std::erase_if(candidates, [&](NodeId id) { return next.find_member(id) == nullptr; });
+  std::erase_if(candidates, [&](NodeId id) {
+    const Member* candidate = next.find_member(id);
+    return candidate == nullptr || candidate->is_suspect;
+  });
   candidates.insert(candidates.begin(), member_.get_id());
   assign_replayers(next, lease_expired_, candidates);
 }

@@ -69,7 +69,7 @@ class Coordinator {
   JoinBatch pending_joins_;
   Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
   RejoinBackoff backoff_;
-  SuspicionTracker suspicion_;
+  SuspicionTracker suspicion_{member_.get_lag_judge()};
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.
   // Registered keys that are in no view, with the time at which each was last known to be in use.
   std::map<ReservationKey, TimePoint> unlisted_keys_;

@@ -8,6 +8,22 @@
 namespace rollfs {
 namespace {
 
+// The deputies are the last two members that are neither suspects nor the coordinator.
+bool is_deputy(const View& view, NodeId id) {
+  constexpr size_t kDeputyCount = 2;
+  size_t count = 0;
+  for (auto member = view.members.rbegin(); member != view.members.rend() && count < kDeputyCount;
+       ++member) {
+    if (!member->is_suspect && member->id != view.coordinator) {
+      if (member->id == id) {
+        return true;
+      }
+      ++count;
+    }
+  }
+  return false;
+}
+
 class CoordinatorWatcher {
  public:
   CoordinatorWatcher(MembershipContext& context, LocalMember& member)
@@ -67,11 +83,12 @@ class CoordinatorWatcher {
     const Timeouts& timeouts = member_.get_timeouts();
     const MemberHealth health =
         member_.get_health(watched_, context_.messenger.get_link_failures());
-    if (!has_missed_heartbeat(health, timeouts) && health.has_heartbeat) {
+    const std::optional<EvictionCause> lag_cause = co_await judge_lag(health);
+    if (!lag_cause && !has_missed_heartbeat(health, timeouts) && health.has_heartbeat) {
       co_return false;
     }
     CO_TRY(co_await refresh_holder());
-    const std::optional<EvictionCause> cause = judge_silence(health);
+    const std::optional<EvictionCause> cause = lag_cause ? lag_cause : judge_silence(health);
     if (!cause || is_holder_new()) {
       co_return false;
     }
@@ -85,7 +102,34 @@ class CoordinatorWatcher {
     count_probe("membership.coordinator_preempted");
     log_warning("taking over from coordinator {}: {}", watched_.slot,
                 explain_eviction_cause(*cause, member_.get_timeouts()));
+    member_.get_depositions() = {{watched_, *cause}};
     co_return co_await acquire_reservation(context_.disk, context_.key, holder_);
+  }
+
+  // A coordinator that lags would take too long to evict itself. While it does, the deputies read
+  // all heartbeats and apply its rules.
+  Task<std::optional<EvictionCause>> judge_lag(MemberHealth health) {
+    const ViewPointer view = member_.get_view();
+    const Heartbeat* heartbeat = context_.monitor.find_heartbeat(watched_);
+    if (heartbeat == nullptr || !heartbeat->lag || !is_deputy(*view, member_.get_id())) {
+      co_return std::nullopt;
+    }
+    LagJudge& judge = member_.get_lag_judge();
+    judge.record_heartbeat(*heartbeat, context_.loop.get_time());
+    if (judge.has_severe_lag(watched_) || member_.is_coordinator_link_failing() ||
+        has_missed_heartbeat(health, view->timeouts)) {
+      std::vector<NodeId> ids = view->get_member_ids();
+      std::erase(ids, member_.get_id());
+      HeartbeatMonitor monitor(context_.loop, context_.disk, context_.superblock);
+      std::ignore = co_await monitor.read_heartbeats(ids);
+      for (const NodeId id : ids) {
+        if (const Heartbeat* other = monitor.find_heartbeat(id)) {
+          judge.record_heartbeat(*other, context_.loop.get_time());
+        }
+      }
+    }
+    judge.judge_members(*view, context_.loop.get_time());
+    co_return judge.find_eviction_cause(watched_);
   }
 
   // Applies the rules that the coordinator applies to the heartbeats of the other members.

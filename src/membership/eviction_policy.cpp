@@ -41,30 +41,37 @@ std::string describe_observation(EvictionCause cause, const Timeouts& timeouts) 
       return "it ended its membership after an error and asks to join again";
     case EvictionCause::kRequested:
       return "an administrator ran `rollfs node evict`";
+    case EvictionCause::kSlowDisk:
+      return "its disk path is too slow to keep a lease or to coordinate, unlike the others";
+    case EvictionCause::kMostlyStopped:
+      return "its daemon is stopped, swapped out or without a CPU most of the time";
+    case EvictionCause::kFlappingLink:
+      return "its network link fails most of the time, or its round trips take over 400 ms";
+    case EvictionCause::kStuck:
+      return "it keeps other members waiting, and waits for neither a member nor the disk";
+    case EvictionCause::kDeadlock:
+      return "it holds the last lock in a cycle of members that wait for each other";
   }
   return "unknown";
 }
 
 }  // namespace
 
+bool is_caused_by_lag(EvictionCause cause) {
+  return cause >= EvictionCause::kSlowDisk && cause <= EvictionCause::kFlappingLink;
+}
+
+std::string_view format_demotion_cause(const Member& member) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"unreachable", "slow_disk", "slow_process", "slow_link"});
+  return kNames.at(static_cast<size_t>(member.lag_cause));
+}
+
 std::string_view format_eviction_cause(EvictionCause cause) {
-  switch (cause) {
-    case EvictionCause::kProcessDead:
-      return "process_dead";
-    case EvictionCause::kSilent:
-      return "silent";
-    case EvictionCause::kDiskLost:
-      return "disk_lost";
-    case EvictionCause::kLinkFailed:
-      return "link_failed";
-    case EvictionCause::kKeyRemoved:
-      return "key_removed";
-    case EvictionCause::kRequested:
-      return "requested";
-    case EvictionCause::kReplaced:
-      return "replaced";
-  }
-  return "unknown";
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"process_dead", "silent", "disk_lost", "link_failed", "key_removed", "replaced", "requested",
+       "slow_disk", "mostly_stopped", "flapping_link", "stuck", "deadlock"});
+  return kNames.at(static_cast<size_t>(cause));
 }
 
 std::string explain_eviction_cause(EvictionCause cause, const Timeouts& timeouts) {

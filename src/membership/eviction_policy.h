@@ -11,16 +11,10 @@
 
 namespace rollfs {
 
-enum class EvictionCause : uint8_t {
-  kProcessDead,
-  kSilent,
-  kDiskLost,
-  kLinkFailed,
-  kKeyRemoved,
-  kReplaced,   // Its next incarnation asked to join.
-  kRequested,  // By an operator.
-};
-
+// True for the verdicts of LagJudge.
+bool is_caused_by_lag(EvictionCause cause);
+// Returns why the suspect `member` has no duties.
+std::string_view format_demotion_cause(const Member& member);
 std::string_view format_eviction_cause(EvictionCause cause);
 // Returns the name of `cause`, followed by what was observed.
 std::string explain_eviction_cause(EvictionCause cause, const Timeouts& timeouts);

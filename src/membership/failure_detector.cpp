@@ -56,6 +56,33 @@ void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> link
   std::erase_if(cluster.unreachable, is_departing);
 }
 
+void apply_reports(ClusterHealth& cluster, MembershipContext& context, LocalMember& member) {
+  const View& view = *member.get_view();
+  const TimePoint now = context.loop.get_time();
+  LagJudge& judge = member.get_lag_judge();
+  for (const NodeId id : view.get_member_ids()) {
+    const Heartbeat* heartbeat =
+        id == member.get_id() ? nullptr : context.monitor.find_heartbeat(id);
+    if (heartbeat != nullptr) {
+      judge.record_heartbeat(*heartbeat, now);
+      if (heartbeat->stall) {
+        cluster.stalls.emplace(id, *heartbeat->stall);
+      }
+    }
+  }
+  if (const std::optional<StallReport>& stall = member.get_stall()) {
+    cluster.stalls.emplace(member.get_id(), *stall);
+  }
+  judge.judge_members(view, now);
+  for (const NodeId id : view.get_member_ids()) {
+    cluster.has_failure |= judge.has_severe_lag(id);
+    if (const auto cause = judge.find_eviction_cause(id);
+        cause && id != member.get_id() && !cluster.leaving.contains(id)) {
+      cluster.evictions.emplace(id, *cause);
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member) {
@@ -94,6 +121,8 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
     }
   }
   const TimePoint now = context.loop.get_time();
+  cluster.has_failure = !links.empty() || !disk_silences.empty();
+  apply_reports(cluster, context, member);
   FailureHistory& history = member.get_failure_history();
   apply_history(cluster, links, disk_silences, history, view.timeouts, now);
   evict_for_failed_links(cluster, std::move(links), history.get_recent_failures(view.timeouts, now),

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "membership/local_member.h"
+#include "membership/stall_judge.h"
 
 namespace rollfs {
 
@@ -14,6 +15,8 @@ struct ClusterHealth {
   // The remaining members, other than this one, whose heartbeats are current. Sorted by slot.
   std::vector<NodeId> reachable;
   std::vector<NodeId> unreachable;
+  StallJudge::Reports stalls;
+  bool has_failure = false;  // Of a link or a heartbeat, or a severe lag.
 };
 
 // Probes every link, reads every heartbeat and applies the eviction policy.

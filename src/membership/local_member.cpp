@@ -12,6 +12,15 @@ namespace {
 
 constexpr SnapshotSection kObservationSection{"membership.observations"};
 
+// A simulated process uses none.
+Duration read_cpu_time(const Environment& environment) {
+  timespec time{};
+  if (environment.reactor != nullptr) {
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  }
+  return (time.tv_sec * 1s) + Duration(time.tv_nsec);
+}
+
 }  // namespace
 
 LocalMember::LocalMember(MembershipContext& context, Admission admission)
@@ -30,7 +39,53 @@ Heartbeat LocalMember::describe_member() {
   if (view_ && view_->epoch == committed_epoch_) {
     heartbeat.active_version = view_->active_version;
   }
+  add_reports(heartbeat);
   return heartbeat;
+}
+
+void LocalMember::add_reports(Heartbeat& heartbeat) {
+  const TimePoint now = context_.loop.get_time();
+  const LagReport lag = lag_meter_.take_report(
+      {read_cpu_time(context_.environment), context_.volume_disk.get_transferred_size()}, now);
+  if (view_ && has_feature(view_->active_version, kSlowMemberFeature)) {
+    heartbeat.lag = lag;
+  }
+  stall_ = heartbeat.stall;
+  lag_judge_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag}, now);
+}
+
+Task<> LocalMember::run_heartbeats() {
+  TaskScope sampler(context_.loop);
+  sampler.spawn_inline(sample_lag());
+  co_await heartbeats_.run();
+}
+
+Task<> LocalMember::sample_lag() {
+  for (TimePoint now = context_.loop.get_time();;) {
+    const TimePoint due_time = now + lag_meter_.choose_sample_interval();
+    co_await sleep_until(due_time);
+    now = context_.loop.get_time();
+    lag_meter_.record_run_delay(now - due_time);
+    for (const LinkFailure& failure : context_.messenger.get_link_failures()) {
+      if (!failure.is_process_dead) {
+        lag_meter_.record_link_failure(failure.peer == view_->coordinator, failure.duration, now);
+      }
+    }
+    lag_meter_.finish_link_sample(now);
+  }
+}
+
+// Shows whether it is this member or the coordinator whose link fails.
+void LocalMember::probe_witness() {
+  const std::vector<Member>& members = view_->members;
+  const size_t own_index = view_->find_member(id_) - members.data();
+  for (size_t distance = 1; distance < members.size(); ++distance) {
+    const Member& member = members[(own_index + distance) % members.size()];
+    if (member.id != view_->coordinator && !member.is_suspect) {
+      context_.messenger.probe_peer(member.id);
+      return;
+    }
+  }
 }
 
 Heartbeat LocalMember::describe_observations() const {
@@ -42,6 +97,9 @@ Heartbeat LocalMember::describe_observations() const {
 }
 
 void LocalMember::handle_heartbeat_result(const Result<>& written) {
+  if (written) {
+    lag_meter_.record_heartbeat_completion(context_.loop.get_time());
+  }
   // The coordinator preempts a leaving member before it commits the view without it.
   if (!written && written.error().code == kErrorFenced && !is_leaving_) {
     end_membership(add_context(written.error(), "the disk rejected a heartbeat"));
@@ -64,6 +122,9 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
   if (view_->coordinator != id_) {
     context_.messenger.probe_peer(view_->coordinator);
     probe_peers_lost_by_coordinator();
+    if (is_coordinator_link_failing()) {
+      probe_witness();
+    }
   }
   // The fault is that of the peer if the coordinator cannot reach it either. Else find out where.
   const TimePoint now = context_.loop.get_time();

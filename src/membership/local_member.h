@@ -5,6 +5,8 @@
 #include "membership/admission.h"
 #include "membership/failure_history.h"
 #include "membership/heartbeat_writer.h"
+#include "membership/lag_judge.h"
+#include "membership/lag_meter.h"
 #include "membership/membership_context.h"
 #include "membership/messages.h"
 
@@ -15,7 +17,7 @@ class LocalMember {
   LocalMember(MembershipContext& context, Admission admission);
 
   // Writes heartbeats until the key is preempted.
-  Task<> run_heartbeats() { return heartbeats_.run(); }
+  Task<> run_heartbeats();
   // Reads the view from the disk whenever a newer one than the installed one is announced.
   Task<> run_view_catch_up();
 
@@ -66,6 +68,14 @@ class LocalMember {
     return outcome_ ? TimePoint{} : heartbeats_.get_lease_expiry();
   }
   FailureHistory& get_failure_history() { return failure_history_; }
+  LagJudge& get_lag_judge() { return lag_judge_; }
+  // That of the latest heartbeat.
+  [[nodiscard]] const std::optional<StallReport>& get_stall() const { return stall_; }
+  // The coordinators that this member has preempted, and why.
+  std::map<NodeId, EvictionCause>& get_depositions() { return depositions_; }
+  [[nodiscard]] bool is_coordinator_link_failing() const {
+    return lag_meter_.is_coordinator_link_failing();
+  }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }
   // Has a value once the membership has ended.
   [[nodiscard]] const std::optional<Result<>>& get_outcome() const { return outcome_; }
@@ -78,6 +88,9 @@ class LocalMember {
   void handle_heartbeat_result(const Result<>& written);
   std::vector<UnreachablePeer> probe_links();
   void probe_peers_lost_by_coordinator();
+  Task<> sample_lag();
+  void probe_witness();
+  void add_reports(Heartbeat& heartbeat);
 
   MembershipContext& context_;
   NodeId id_;
@@ -92,6 +105,11 @@ class LocalMember {
   HeartbeatWriter heartbeats_;
   uint64_t observed_success_count_ = 0;  // Of `heartbeats_`, at the last observe_members().
   FailureHistory failure_history_;
+  LagMeter lag_meter_;
+  LagJudge lag_judge_;
+  uint64_t report_count_ = 0;
+  std::optional<StallReport> stall_;
+  std::map<NodeId, EvictionCause> depositions_;
   std::vector<SilentMember> silent_members_;  // As of the last observe_members().
 };
 

@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "membership/eviction_policy.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
@@ -26,12 +28,13 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
   for (const Member& member : view.members) {
     const auto failure = std::ranges::lower_bound(failures, member.id, {}, &LinkFailure::peer);
     const bool has_failure = failure != failures.end() && failure->peer == member.id;
-    const bool is_failing = has_failure && (member.is_suspect || failure->is_process_dead ||
+    const bool is_failing = has_failure && (member.is_unreachable() || failure->is_process_dead ||
                                             (is_connected && failure->duration >= timeout));
     const auto suspicion = suspicions_.find(member.id);
     // A suspect of the previous coordinator starts a new probation.
-    if (is_failing || (member.is_suspect && suspicion == suspicions_.end())) {
-      record_failure(member, now);
+    const bool is_inherited = member.is_suspect && suspicion == suspicions_.end();
+    if (is_failing || is_inherited || lag_judge_.get_demotion_cause(member.id) != LagCause::kNone) {
+      record_failure(member, is_failing || (is_inherited && member.is_unreachable()), now);
     } else if (suspicion != suspicions_.end()) {
       suspicion->second.is_failing = false;
     }
@@ -46,7 +49,15 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
         history != histories_.end() && member.id.incarnation == next.epoch) {
       suspicions_[member.id] = {.probation_end = now + history->second.probation};
     }
-    if (std::exchange(member.is_suspect, is_suspect(next, member, now)) != member.is_suspect) {
+    const bool was_suspect = std::exchange(member.is_suspect, is_suspect(next, member, now));
+    const LagCause earlier_cause =
+        std::exchange(member.lag_cause, get_lag_cause(next, member, now));
+    if (member.lag_cause != LagCause::kNone && member.lag_cause != earlier_cause) {
+      count_probe("membership.demoted");
+      log_warning("view {} demotes node {} ({}): {}: {}", next.epoch, member.id.slot,
+                  member.node_name, format_demotion_cause(member),
+                  lag_judge_.describe_lag(member.id));
+    } else if (was_suspect != member.is_suspect) {
       count_probe(member.is_suspect ? "membership.suspected" : "membership.suspicion_cleared");
       log_info("view {} {} node {} ({})", next.epoch, member.is_suspect ? "suspects" : "clears",
                member.id.slot, member.node_name);
@@ -54,14 +65,29 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
   }
 }
 
-void SuspicionTracker::record_failure(const Member& member, TimePoint now) {
+LagCause SuspicionTracker::get_lag_cause(const View& view, const Member& member,
+                                         TimePoint now) const {
+  if (!member.is_suspect || !has_feature(view.active_version, kSlowMemberFeature)) {
+    return LagCause::kNone;
+  }
+  const Suspicion& suspicion = suspicions_.at(member.id);
+  return now < suspicion.link_probation_end ? LagCause::kNone : suspicion.lag_cause;
+}
+
+void SuspicionTracker::record_failure(const Member& member, bool is_unreachable, TimePoint now) {
   History& history = histories_[member.node_name];
   Suspicion& suspicion = suspicions_[member.id];
   if (!suspicion.is_failing) {
     history.probation = std::clamp(2 * history.probation, kMinProbation, kMaxProbation);
   }
   history.failure_time = now;
-  suspicion = {.is_failing = true, .probation_end = now + history.probation};
+  suspicion.is_failing = true;
+  suspicion.probation_end = now + history.probation;
+  if (is_unreachable) {
+    suspicion.link_probation_end = suspicion.probation_end;
+  }
+  const LagCause cause = lag_judge_.get_demotion_cause(member.id);
+  suspicion.lag_cause = cause != LagCause::kNone ? cause : member.lag_cause;
 }
 
 bool SuspicionTracker::is_suspect(const View& view, const Member& member, TimePoint now) const {

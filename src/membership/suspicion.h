@@ -4,6 +4,7 @@
 #include <map>
 
 #include "format/view.h"
+#include "membership/lag_judge.h"
 #include "rpc/messenger.h"
 
 namespace rollfs {
@@ -11,11 +12,13 @@ namespace rollfs {
 // Runs on the coordinator. Its decisions affect latency, never safety.
 class SuspicionTracker {
  public:
-  // A suspect is cleared once its link has worked for its probation and no recovery is pending.
+  // A suspect is cleared once it has worked promptly for its probation and no recovery is pending.
   // The probation starts at the minimum, and doubles with each further failure in the history.
   static constexpr Duration kMinProbation = 2s;
   static constexpr Duration kMaxProbation = 32s;
   static constexpr Duration kHistoryDuration = 5min;
+
+  explicit SuspicionTracker(const LagJudge& lag_judge) : lag_judge_(lag_judge) {}
 
   // Returns true if mark_suspects() would change `view`, whose coordinator is the observer.
   bool observe_links(const View& view, const Messenger& messenger, TimePoint now);
@@ -31,11 +34,15 @@ class SuspicionTracker {
   struct Suspicion {
     bool is_failing = false;
     TimePoint probation_end;
+    TimePoint link_probation_end = probation_end;
+    LagCause lag_cause = LagCause::kNone;  // The latest.
   };
 
-  void record_failure(const Member& member, TimePoint now);
+  void record_failure(const Member& member, bool is_unreachable, TimePoint now);
+  [[nodiscard]] LagCause get_lag_cause(const View& view, const Member& member, TimePoint now) const;
   [[nodiscard]] bool is_suspect(const View& view, const Member& member, TimePoint now) const;
 
+  const LagJudge& lag_judge_;
   std::map<std::string, History> histories_;  // By node name.
   // By incarnation, since a restarted node can join before its previous incarnation is evicted.
   std::map<NodeId, Suspicion> suspicions_;

@@ -43,6 +43,10 @@ void register_node(View& view, const Member& member) {
   node->supported_versions = member.supported_versions;
 }
 
+void erase_eviction(View& view, const std::string& node_name) {
+  std::erase_if(view.evictions, [&](const auto& record) { return record.node_name == node_name; });
+}
+
 // Only a new name must leave a margin, so that a registered node can always start the cluster and
 // forget the others. The size is in whole blocks, of which the first has room for one member.
 Result<> check_record_capacity(const View& view, const std::string& node_name) {
@@ -88,6 +92,7 @@ Result<NodeId> admit_member(View& next, Member candidate, const Superblock& supe
   const NodeId id{.slot = *slot, .incarnation = next.epoch};
   candidate.id = id;
   candidate.is_suspect = false;
+  candidate.lag_cause = LagCause::kNone;
   register_node(next, candidate);
   next.members.insert(std::ranges::lower_bound(next.members, id, {}, &Member::id),
                       std::move(candidate));
@@ -120,6 +125,7 @@ Result<> forget_node(View& next, const std::string& node_name) {
   }
   const auto member = std::ranges::find(next.members, node_name, &Member::node_name);
   if (member == next.members.end()) {
+    erase_eviction(next, node_name);
     next.registered_nodes.erase(node);
   } else if (member->supported_versions != node->supported_versions) {
     register_node(next, *member);
@@ -130,6 +136,9 @@ Result<> forget_node(View& next, const std::string& node_name) {
 }
 
 void remove_member(View& next, NodeId id) {
+  if (const Member* member = next.find_member(id)) {
+    erase_eviction(next, member->node_name);
+  }
   std::erase_if(next.members, [&](const Member& member) { return member.id == id; });
   if (next.coordinator == id) {
     next.coordinator = {};
@@ -142,6 +151,19 @@ void evict_member(View& next, NodeId id) {
   next.recoveries.insert(std::ranges::lower_bound(next.recoveries, id, {}, &PendingRecovery::id),
                          {.id = id, .reservation_key = member->reservation_key});
   remove_member(next, id);
+}
+
+void record_eviction(View& next, const std::string& node_name, EvictionCause cause) {
+  if (!has_feature(next.active_version, kSlowMemberFeature)) {
+    return;
+  }
+  std::vector<EvictionRecord>& records = next.evictions;
+  erase_eviction(next, node_name);
+  if (records.size() == kMaxEvictionRecordCount) {
+    records.erase(std::ranges::min_element(records, {}, &EvictionRecord::epoch));
+  }
+  records.insert(std::ranges::lower_bound(records, node_name, {}, &EvictionRecord::node_name),
+                 {node_name, next.epoch, cause});
 }
 
 void record_clean_shutdown(View& next) {

@@ -32,6 +32,9 @@ void remove_member(View& next, NodeId id);
 // Moves a member to the recoveries, without a replayer.
 void evict_member(View& next, NodeId id);
 
+// Notes the eviction of `node_name` by this view, as far as its protocol allows.
+void record_eviction(View& next, const std::string& node_name, EvictionCause cause);
+
 // Removes all members and recoveries, whose logs must be empty. Needs no assign_shards().
 void record_clean_shutdown(View& next);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "membership/eviction_policy.h"
+
 namespace rollfs {
 namespace {
 
@@ -11,6 +13,16 @@ std::string format_member(const View& view, NodeId id) {
                            : fmt::format("node {} ({})", id.slot, member->node_name);
 }
 
+std::string describe_cause(const View& previous, const View& next, NodeId victim) {
+  const Member* member = previous.find_member(victim);
+  if (const EvictionRecord* record =
+          member == nullptr ? nullptr : next.find_eviction(member->node_name)) {
+    return "the cause is " + explain_eviction_cause(record->cause, next.timeouts);
+  }
+  return fmt::format("the log of coordinator {} has the cause",
+                     format_member(next, next.coordinator));
+}
+
 }  // namespace
 
 std::vector<std::string> describe_view_changes(const View& previous, const View& next) {
@@ -18,9 +30,8 @@ std::vector<std::string> describe_view_changes(const View& previous, const View&
   for (const PendingRecovery& recovery : next.recoveries) {
     if (previous.find_recovery(recovery.id) == nullptr) {
       messages.push_back(fmt::format(
-          "{} was evicted, and keeps its locks until its log is replayed; the log of coordinator "
-          "{} has the cause",
-          format_member(previous, recovery.id), format_member(next, next.coordinator)));
+          "{} was evicted, and keeps its locks until its log is replayed; {}",
+          format_member(previous, recovery.id), describe_cause(previous, next, recovery.id)));
     }
   }
   for (const PendingRecovery& recovery : previous.recoveries) {

@@ -35,6 +35,8 @@ inline constexpr ProtocolFeature kQuarantineFeature{kProtocol13};
 inline constexpr ProtocolFeature kWriteQueryFeature{kProtocol13};
 // Permission updates and holder queries on Channel::kOpenFile.
 inline constexpr ProtocolFeature kPermissionUpdateFeature{kProtocol13};
+// Heartbeat::lag, Heartbeat::stall, Member::lag_cause and View::evictions.
+inline constexpr ProtocolFeature kSlowMemberFeature{kProtocol13};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13};

@@ -194,6 +194,40 @@ TEST(HeartbeatFormatTest, AppendsObservationsThatFitBesideTheLongestPeerList) {
             heartbeat);
 }
 
+TEST(HeartbeatFormatTest, AppendsTheLagAndAStallInPlaceOfThePeerList) {
+  const Superblock superblock = make_superblock();
+  Heartbeat heartbeat{.id = {1, 5}};
+  heartbeat.lag = {
+      258ms, 3ms, 2s, /*is_disk_busy=*/true, /*is_cpu_busy=*/false, /*has_failed_peer_link=*/true};
+  heartbeat.stall = {14s, {0x70000009}, {0x40000001}};
+  const Bytes sector = encode_heartbeat(heartbeat, superblock);
+  EXPECT_EQ(format_hex(ByteSpan(sector).subspan(52, 24)),
+            "0c00000000000201030014058c0001090000700101000040");
+  const auto expect_round_trip = [&] {
+    EXPECT_EQ(decode_heartbeat(encode_heartbeat(heartbeat, superblock), superblock, 1).value(),
+              heartbeat);
+  };
+  heartbeat.issue_time = TimePoint(1h);
+  heartbeat.silent_members.resize(Heartbeat::kMaxSilentMemberCount);
+  heartbeat.stall->blocked_keys.resize(StallReport::kMaxKeyCount);
+  heartbeat.stall->awaited_keys.resize(StallReport::kMaxKeyCount);
+  expect_round_trip();
+  heartbeat.stall.reset();
+  heartbeat.unreachable_peers.resize(Heartbeat::kMaxUnreachablePeerCount);
+  expect_round_trip();
+}
+
+TEST(ViewFormatTest, AppendsEvictionsAndKeepsTheCauseOfADemotion) {
+  View view = make_view();
+  view.members[0].lag_cause = LagCause::kSlowProcess;
+  view.evictions = {{"n", 6, EvictionCause::kStuck}};
+  const Bytes delta = encode_view_delta({}, view);
+  EXPECT_EQ(format_hex(ByteSpan(delta).subspan(12, 4)), "04000000");
+  EXPECT_THAT(format_hex(delta), testing::HasSubstr("34120203"));
+  EXPECT_THAT(format_hex(delta), testing::EndsWith("0000000001000000016e06000000000000000a"));
+  EXPECT_EQ(apply_view_delta({}, delta, 3).value(), view);
+}
+
 TEST(MessageFormatTest, MatchesGoldenBytesAndRejectsOtherVersions) {
   const std::vector<std::pair<MembershipMessage, std::string>> cases = {
       {JoinRequest{make_member(0), 0xcc}, fmt::format("00{}cc00000000000000", kMemberHex)},

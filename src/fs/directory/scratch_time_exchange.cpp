@@ -150,7 +150,7 @@ void ScratchTimeExchange::send_batch() {
   }
   std::vector<NodeId> receivers;
   for (const Member& member : volume_.view->members) {
-    if (!times.empty() && member.id.slot != volume_.slot && !member.is_suspect &&
+    if (!times.empty() && member.id.slot != volume_.slot && !member.is_unreachable() &&
         (is_coordinator() || member.id == volume_.view->coordinator)) {
       count_probe("fs.scratch_times_sent");
       receivers.push_back(member.id);
@@ -179,7 +179,7 @@ Task<> ScratchTimeExchange::fetch_times() {
   while (is_fetching_) {
     std::optional<NodeId> source;
     for (const Member& member : volume_.view->members) {
-      if (member.id.slot != volume_.slot && !member.is_suspect &&
+      if (member.id.slot != volume_.slot && !member.is_unreachable() &&
           (!source || member.id == volume_.view->coordinator)) {
         source = member.id;
       }

@@ -39,6 +39,7 @@ Task<Result<Buffer>> RedirectingDevice::read(uint64_t offset, size_t size) {
   accesses_.push_back(access);
   Result<Buffer> data =
       co_await (is_redirected(access.range) ? read_parts(access.range) : disk_.read(offset, size));
+  transferred_size_ += size;
   if (!data && data.error().code == kErrorMedium) {
     data.error().code = EIO;
   }
@@ -62,6 +63,7 @@ Task<Result<>> RedirectingDevice::write(uint64_t offset, BufferList data, Durabi
       co_await (is_redirected(range) ? write_parts(range, data, durability)
                                      : disk_.write(offset, std::move(data), durability));
   access.unlink();
+  transferred_size_ += range.size;
   if (!result || !handle_repetition_ || !disk_.may_have_repeated_write(issue_time)) {
     co_return result;
   }

@@ -25,6 +25,8 @@ class RedirectingDevice final : public ForwardingDevice {
   [[nodiscard]] bool is_accessing_moving_range() const;
   // True if a write waits for the RepetitionHandler.
   [[nodiscard]] bool has_repeated_write() const { return repeated_write_count_ > 0; }
+  // The bytes of all completed reads and writes.
+  [[nodiscard]] uint64_t get_transferred_size() const { return transferred_size_; }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
@@ -47,6 +49,7 @@ class RedirectingDevice final : public ForwardingDevice {
   std::vector<Redirection> redirections_;
   IntrusiveList<Access> accesses_;
   size_t repeated_write_count_ = 0;
+  uint64_t transferred_size_ = 0;
   WaitQueue redirections_changed_;
   TaskScope tasks_{loop_};
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "membership/eviction_policy.h"
 #include "node/control/format_status.h"
 #include "node/control/work_report.h"
 #include "rpc/protocol_version.h"
@@ -33,6 +34,7 @@ Json encode_member(const Member& member) {
           {"incarnation", member.id.incarnation},
           {"name", member.node_name},
           {"is_suspect", member.is_suspect},
+          {"demotion_cause", member.is_suspect ? Json(format_demotion_cause(member)) : Json()},
           {"address", Address{member.host, member.port}.to_string()},
           {"software_version", member.software_version},
           {"supported_protocol_versions", encode_versions(member.supported_versions)}};
@@ -53,6 +55,14 @@ void add_view(Json& output, const View& view, NodeId self) {
     if (member.id == self) {
       output["address"] = output["members"].back()["address"];
     }
+  }
+  for (const EvictionRecord& record : view.evictions) {
+    const bool has_rejoined =
+        std::ranges::count(view.members, record.node_name, &Member::node_name) > 0;
+    output["evictions"].push_back({{"name", record.node_name},
+                                   {"cause", format_eviction_cause(record.cause)},
+                                   {"view_epoch", record.epoch},
+                                   {"has_rejoined", has_rejoined}});
   }
   for (const PendingRecovery& recovery : view.recoveries) {
     output["recoveries"].push_back({{"node_id", recovery.id.slot},
@@ -102,6 +112,7 @@ Json encode_status(const NodeStatus& status) {
                  {"mastered_shard_count", 0},
                  {"members", Json::array()},
                  {"recoveries", Json::array()},
+                 {"evictions", Json::array()},
                  {"withheld_range_count", 0},
                  {"redirection_count", 0},
                  {"is_spare_space_exhausted", false},

@@ -1,0 +1,40 @@
+// Decides which member is the root of a chain of waits that does not end.
+#pragma once
+
+#include <map>
+
+#include "format/heartbeat.h"
+#include "format/verdicts.h"
+
+namespace rollfs {
+
+// Runs on the coordinator. Reads no clock, and its decisions affect latency, never safety.
+class StallJudge {
+ public:
+  static constexpr Duration kStuckTimeout = 14s;
+  // Follows the StallReport::kMinAge after which the waits are reported.
+  static constexpr Duration kDeadlockTimeout = 10s;
+  static constexpr Duration kMinEvictionInterval = 60s;
+
+  using Reports = std::map<NodeId, StallReport>;
+
+  struct Verdict {
+    NodeId victim;
+    EvictionCause cause = EvictionCause::kStuck;
+
+    bool operator==(const Verdict&) const = default;
+  };
+
+  // `is_disturbed` is true during a failure, a recovery or a version change, which explain waits.
+  std::optional<Verdict> judge_stalls(const Reports& reports, size_t member_count,
+                                      bool is_disturbed, TimePoint now);
+  // Follows the eviction of a victim, also by an earlier coordinator.
+  void record_eviction(TimePoint now) { next_eviction_time_ = now + kMinEvictionInterval; }
+
+ private:
+  std::optional<NodeId> deadlock_victim_;
+  TimePoint deadlock_start_time_;
+  TimePoint next_eviction_time_ = TimePoint::min();
+};
+
+}  // namespace rollfs

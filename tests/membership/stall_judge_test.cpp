@@ -1,0 +1,71 @@
+#include "membership/stall_judge.h"
+
+#include <gtest/gtest.h>
+
+namespace rollfs {
+namespace {
+
+using Reports = StallJudge::Reports;
+using Verdict = StallJudge::Verdict;
+
+constexpr NodeId kFirst{1, 1};
+constexpr NodeId kSecond{2, 1};
+constexpr NodeId kThird{3, 1};
+constexpr TimePoint kStartTime(1h);
+const StallReport kStuck{StallJudge::kStuckTimeout, {9}, {}};
+
+// Returns the verdict once `reports` have lasted for the deadlock timeout.
+std::optional<Verdict> judge_lasting_reports(const Reports& reports, size_t member_count = 8) {
+  StallJudge judge;
+  judge.judge_stalls(reports, member_count, false, kStartTime);
+  return judge.judge_stalls(reports, member_count, false,
+                            kStartTime + StallJudge::kDeadlockTimeout);
+}
+
+TEST(StallJudgeTest, EvictsOnlyTheRootOfAChain) {
+  Reports reports{{kFirst, {0s, {7}, {8}}}, {kSecond, {0s, {8}, {9}}}, {kThird, {13s, {9}, {}}}};
+  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+  reports[kThird] = kStuck;
+  EXPECT_EQ(judge_lasting_reports(reports), (Verdict{kThird, EvictionCause::kStuck}));
+}
+
+TEST(StallJudgeTest, EvictsTheHolderOfTheLastLockOfACycleAndNoWaiterOutsideIt) {
+  const Reports reports{
+      {kFirst, {0s, {99}, {8}}}, {kSecond, {0s, {8}, {9}}}, {kThird, {0s, {9}, {8}}}};
+  EXPECT_EQ(StallJudge().judge_stalls(reports, 8, false, kStartTime), std::nullopt);
+  EXPECT_EQ(judge_lasting_reports(reports), (Verdict{kThird, EvictionCause::kDeadlock}));
+}
+
+TEST(StallJudgeTest, SparesACycleThatAlsoWaitsForSomethingElse) {
+  Reports reports{{kFirst, {0s, {7}, {8}}}, {kSecond, {0s, {8}, {7, 9}}}};
+  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+  reports[kThird] = {0s, {9}, {}};  // It waits for the disk.
+  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+}
+
+TEST(StallJudgeTest, DisturbanceRestartsTheDeadlockTimeout) {
+  const Reports reports{{kFirst, {0s, {7}, {8}}}, {kSecond, {0s, {8}, {7}}}};
+  StallJudge judge;
+  for (Duration time{}; time < 20s; time += 1s) {
+    EXPECT_EQ(judge.judge_stalls(reports, 8, time == 9s, kStartTime + time), std::nullopt);
+  }
+  EXPECT_TRUE(judge.judge_stalls(reports, 8, false, kStartTime + 20s));
+}
+
+TEST(StallJudgeTest, EvictsNobodyIfManyMembersStall) {
+  const Reports reports{{kFirst, {5s, {7}, {}}}, {kSecond, {5s, {8}, {}}}, {kThird, kStuck}};
+  EXPECT_EQ(judge_lasting_reports(reports, 59), std::nullopt);
+  EXPECT_TRUE(judge_lasting_reports(reports, 60));
+}
+
+TEST(StallJudgeTest, EvictsOncePerMinuteAndNeverDuringADisturbance) {
+  const Reports reports{{kFirst, kStuck}};
+  StallJudge judge;
+  EXPECT_EQ(judge.judge_stalls(reports, 8, true, kStartTime), std::nullopt);
+  judge.record_eviction(kStartTime);
+  EXPECT_EQ(judge.judge_stalls(reports, 8, false, kStartTime + 59s), std::nullopt);
+  EXPECT_TRUE(judge.judge_stalls(reports, 8, false, kStartTime + 60s));
+}
+
+}  // namespace
+}  // namespace rollfs

@@ -1,0 +1,34 @@
+#include "sim_cluster/gray_fault.h"
+
+#include "base/scope_exit.h"
+
+namespace rollfs {
+
+Task<> run_gray_fault(SimulatedCluster& cluster, size_t node_index, GrayFault fault) {
+  const auto set_fault = [&](bool is_faulty) {
+    SimulatedNode& node = cluster.get_node(node_index);
+    switch (fault.kind) {
+      case GrayFaultKind::kSlowDisk:
+        cluster.get_disk().set_path_latency(is_faulty ? fault.duration : 0s, node.get_host());
+        break;
+      case GrayFaultKind::kPeriodicPause:
+        node.set_paused(is_faulty);
+        break;
+      case GrayFaultKind::kFlappingLink:
+        cluster.set_node_isolated(node_index, is_faulty);
+        break;
+    }
+  };
+  const ScopeExit end_fault([&] { set_fault(false); });
+  const EventLoop& loop = cluster.get_tool_process().get_environment().loop;
+  while (true) {
+    set_fault(true);
+    co_await sleep_for(loop, fault.duration);
+    if (fault.gap > 0s) {
+      set_fault(false);
+      co_await sleep_for(loop, fault.gap);
+    }
+  }
+}
+
+}  // namespace rollfs
