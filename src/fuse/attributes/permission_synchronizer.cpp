@@ -46,16 +46,14 @@ Task<Result<Permissions>> read_permissions(Filesystem& filesystem, InodeId id, b
   co_return Permissions{file.mode, file.user_id, file.group_id};
 }
 
-// The kernel can forget the inode meanwhile.
-Task<Result<Permissions>> read_with_reference(Filesystem& filesystem, InodeId id,
+// The kernel can forget the inode meanwhile. A new reference would also refresh its size.
+Task<Result<Permissions>> protect_and_read(Filesystem& filesystem, InodeId id,
                                               bool is_directory) {
   if (id == kRootInode) {
     co_return co_await read_permissions(filesystem, id, is_directory);
   }
-  CO_TRY(co_await filesystem.add_reference(id));
-  Result<Permissions> result = co_await read_permissions(filesystem, id, is_directory);
-  filesystem.drop_references(id, 1);
-  co_return result;
+  const ReclaimBlocker blocker = CO_TRY(co_await filesystem.block_reclaim(id));
+  co_return co_await read_permissions(filesystem, id, is_directory);
 }
 
 }  // namespace
@@ -340,7 +338,7 @@ Task<> PermissionSynchronizer::run_sweep(Filesystem& filesystem) {
       continue;
     }
     is_reading_ = true;
-    const Result<Permissions> permissions = co_await read_with_reference(
+    const Result<Permissions> permissions = co_await protect_and_read(
         filesystem, id, table.get_inode(table.find_inode(id)).is_directory);
     is_reading_ = false;
     const KernelInodeId inode = table.find_inode(id);
