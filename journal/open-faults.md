@@ -8,7 +8,6 @@ The [known issues](../README.md#known-issues) give their triggers and effects. E
 
 | State of the fix | Scenarios |
 |---|---|
-| **Impossible** with the released protocol, or without the disk | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 | **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md) |
 
 ## Bugs without a scenario

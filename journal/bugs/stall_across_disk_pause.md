@@ -8,13 +8,9 @@ during a pause of 28 s: a read takes 31.4 s.
 **Cause:** A recovery needs the disk for its view, its preemption and its replay, and the victim's lease must end
 between the last two.
 
-**Fix:** None is possible for the whole kind. In the first case, the disk itself is unavailable until 32 s, so only an
-eviction before the pause would help. That needs a link timeout below 8 s instead of the documented 15 s, and for any
-timeout T, a pause from T - 1 s to 31 s fails again. In the second, a heartbeat that the pause has held completes when
-it ends. No observer can tell when it was issued, so the wait of 3.375 s follows the pause. A refused connection cannot
-replace that wait: a firewall refuses too, and the kernel of a dead daemon answers from its caches until the lease ends.
-Failing the call with `EIO` at 30 s would break the promise that a pause of the whole disk fails no call.
+**Fix:** Both cases now [end within 30 s](../shorter-recoveries.md). None is possible for the whole kind: for any link timeout T,
+a pause from T - 1 s to 31 s fails again. Failing the call with `EIO` at 30 s would break the promise that a pause of the whole disk fails no call.
 
-**Cost:** None.
+**Cost:** A network fault of 7 s evicts a node.
 
-**Test:** `stall_across_disk_pause` and `stall_across_disk_pause_and_kill`, both expected failures.
+**Test:** `IsolationTest` and `DiskStallTest`.

@@ -299,7 +299,7 @@ class RejoiningNode final : public Node {
   [[nodiscard]] bool has_unreachable_node() override {
     return state_ == NodeState::kServing &&
            (incarnation_->get_membership().get_view()->has_unreachable_node() ||
- !incarnation_->get_messenger().get_link_failures().empty());  // As to the coordinator.
+            !incarnation_->get_messenger().get_link_failures().empty());  // As to the coordinator.
   }
 
   [[nodiscard]] bool has_damaged_log() override {

@@ -29,6 +29,10 @@ class MemoryFilesystem final : public Filesystem {
     return files_.at(directory).stable_since;
   }
   Task<Result<>> add_reference(InodeId id) override;
+  Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
+    CO_TRY(co_await add_reference(id));
+    co_return ReclaimBlocker(this, [this, id](void* /*self*/) { drop_references(id, 1); });
+  }
   void drop_references(InodeId id, uint64_t count) override;
   Task<Result<Attributes>> get_attributes(InodeId id) override;
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) override;

@@ -47,8 +47,7 @@ Task<Result<Permissions>> read_permissions(Filesystem& filesystem, InodeId id, b
 }
 
 // The kernel can forget the inode meanwhile. A new reference would also refresh its size.
-Task<Result<Permissions>> protect_and_read(Filesystem& filesystem, InodeId id,
-                                              bool is_directory) {
+Task<Result<Permissions>> protect_and_read(Filesystem& filesystem, InodeId id, bool is_directory) {
   if (id == kRootInode) {
     co_return co_await read_permissions(filesystem, id, is_directory);
   }
