@@ -21,6 +21,7 @@ constexpr uint32_t kFlagSealed = 1U << 10;
 constexpr uint32_t kFlagSealsOnClose = 1U << 11;
 constexpr uint32_t kFlagQuotaPhase = 1U << 12;
 constexpr uint32_t kFlagRemovedLink = 1U << 13;
+constexpr uint32_t kFlagTemporary = 1U << 14;
 constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
 constexpr uint32_t kDataLossShift = 8;
 constexpr uint32_t kDataLossMask = 3;
@@ -101,6 +102,7 @@ uint32_t encode_flags(const InodeFields& fields) {
              (fields.first_deferred_block ? kFlagDefersData : 0) |
              (fields.is_sealed ? kFlagSealed : 0) |
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
+             (fields.is_temporary ? kFlagTemporary : 0) |
              (fields.seals_on_close ? kFlagSealsOnClose : 0) |
              (fields.quota_phase ? kFlagQuotaPhase : 0);
   }
@@ -120,6 +122,7 @@ void decode_extension(const DiskInodeExtension& extension, uint32_t flags, Inode
   fields.has_format_2 = true;
   fields.is_system_file = (flags & kFlagSystemFile) != 0;
   fields.has_removed_link = (flags & kFlagRemovedLink) != 0;
+  fields.is_temporary = (flags & kFlagTemporary) != 0;
   fields.is_sealed = (flags & kFlagSealed) != 0;
   fields.seals_on_close = (flags & kFlagSealsOnClose) != 0;
   fields.quota_phase = (flags & kFlagQuotaPhase) != 0;

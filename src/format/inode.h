@@ -76,6 +76,8 @@ struct InodeFields {
   // Except in a directory: the directory of the last create, link or rename, or 0 if unknown.
   RecordNumber last_parent = 0;
   bool has_removed_link = false;  // Otherwise `last_parent` certainly has a name of the file.
+  // A slot table still has the orphan entry from its creation by O_TMPFILE, also if it has a link.
+  bool is_temporary = false;
   // Regular files only. A node may have acknowledged data from this block on without a commit.
   std::optional<uint64_t> first_deferred_block;
   RecordHistory history;

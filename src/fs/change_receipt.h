@@ -1,6 +1,7 @@
 // Where a call has made its change, so that the next incarnation can finish it exactly once.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "base/node_id.h"
@@ -44,6 +45,7 @@ struct ChangeReceipt {
   ChangeState state = ChangeState::kNoEffect;
   NodeId node;    // The incarnation that has made the call.
   InodeId inode;  // The file that the call has created, linked or changed, if any.
+  std::array<RecordNumber, 2> moved_directories{};  // By a rename, or 0.
   LogPosition log_position;
   ForwardedWrite forwarded_write;
   // The end of a write to a file that no other node can reach, or 0. Nobody can tell if such a

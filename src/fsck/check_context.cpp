@@ -86,7 +86,8 @@ void CheckContext::add_inode_summary(RecordNumber number, const InodeFields& fie
                 {.index = index,
                  .generation = fields.generation,
                  .link_count = fields.link_count,
-                 .file_type = static_cast<uint16_t>(fields.mode & S_IFMT)});
+                 .file_type = static_cast<uint16_t>(fields.mode & S_IFMT),
+                 .is_temporary = fields.is_temporary});
   if (observer != nullptr) {
     observer->observe_inode(number, fields);
   }

@@ -59,6 +59,7 @@ struct InodeSummary {
   uint32_t link_count = 0;
   uint32_t entry_count = 0;  // The directory entries found so far.
   uint16_t file_type = 0;    // The S_IFMT bits.
+  bool is_temporary = false;
   bool is_listed_orphan = false;
 };
 static_assert(sizeof(InodeSummary) == 20);

@@ -38,6 +38,9 @@ void finish_interrupted_operations(InodeContents& contents) {
                 std::exchange(fields.hole_end, 0), std::exchange(fields.hole_keeps_blocks, false));
     contents.corrections.emplace_back("finished its hole");
   }
+  if (std::exchange(fields.is_temporary, false)) {
+    contents.corrections.emplace_back("finished its first link");
+  }
   if (std::exchange(fields.is_being_freed, false)) {
     contents.corrections.emplace_back("removed the mark that it is being freed");
   }

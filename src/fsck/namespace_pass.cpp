@@ -81,9 +81,13 @@ class NamespaceWalk {
   void add_orphan(const ListedOrphan& orphan) {
     const RecordNumber number = orphan.id.number;
     InodeSummary* inode = context_.find_inode(number);
-    if (inode == nullptr || inode->generation != orphan.id.generation || inode->link_count != 0) {
+    if (inode == nullptr || inode->generation != orphan.id.generation ||
+        (inode->link_count != 0 && !inode->is_temporary)) {
       context_.add_problem("slot {}: orphan {} (generation {}) is not an unlinked inode",
                            orphan.slot, number, orphan.id.generation);
+      return;
+    }
+    if (inode->link_count != 0) {
       return;
     }
     if (std::exchange(inode->is_listed_orphan, true)) {

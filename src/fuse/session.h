@@ -34,6 +34,7 @@ struct SessionOptions {
   bool isolates_workers = false;
   // Of the mount. Identifies its files among the descriptors and mappings of a caller.
   dev_t device_number = 0;
+  pid_t supervisor_id = 0;  // Or 0. It has the socket for the ForkMonitor.
   uint64_t mount_flags = MS_NOATIME;
   // Through which the session looks up the directories that other nodes rename.
   std::filesystem::path mountpoint;

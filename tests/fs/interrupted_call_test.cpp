@@ -208,6 +208,23 @@ TEST_P(InterruptedCallTest, Rename) {
        [&] { return get_observer().rename_file("/new", "/file").has_value(); }});
 }
 
+TEST_P(InterruptedCallTest, DirectoryRenameWaitsForTheOtherKernels) {
+  ASSERT_OK(get_observer().create_directory("/old"));
+  SimulatedMount& observer_mount = get_observer().get_mount();
+  ASSERT_OK(get_observer().run_task(observer_mount.lookup(kRootInode, "old")));
+  observer_mount.delay_directory_moves(100s);
+  PendingCall call(get_node(kCaller), get_mount().rename(kRootInode, "old", kRootInode, "new",
+                                                         RenameMode::kNoReplace));
+  cluster_->advance_clock(1s);
+  ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
+  set_fault(kCaller, false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  cluster_->advance_clock(1s);
+  EXPECT_FALSE(call.is_finished());
+  cluster_->advance_clock(100s);
+  EXPECT_OK(call.wait_for_result());
+}
+
 TEST_P(InterruptedCallTest, ChangeWithoutAReceiptFails) {
   ASSERT_OK(get_observer().write_file("/file", kNewData));  // Makes the call wait for the lock.
   PendingCall call(get_node(kCaller), get_mount().synchronize(file_));
@@ -216,8 +233,7 @@ TEST_P(InterruptedCallTest, ChangeWithoutAReceiptFails) {
   ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
   set_fault(kCaller, false);
   const Result<> result = call.wait_for_result();
-  // It needs no disk, so it finishes before that eviction.
-  EXPECT_EQ(get_error_code(result), GetParam() == Fault::kDiskOutage ? 0 : kErrorInterrupted);
+  EXPECT_EQ(get_error_code(result), kErrorInterrupted);
   ASSERT_OK(cluster_->wait_until_stable());
 }
 

@@ -66,6 +66,11 @@ class ReferenceClaimTest : public SeededFilesystemTest {
         30s));
   }
 
+  Result<Bytes> deliver_claim(size_t index, ByteSpan claim) {
+    return dynamic_cast<ClusterFilesystem&>(get_node(index).get_mount().get_filesystem())
+        .receive_claim(claim);
+  }
+
   void exhaust_space(size_t index) {
     SimulatedNode& node = get_node(index);
     const InodeId filler = require_value(node.create_file("/filler"));
@@ -134,6 +139,31 @@ TEST_P(ReferenceClaimTest, ReachesANewOrUpgradedMemberBeforeItFreesAFile) {
   }
   ASSERT_OK(get_node(2).unlink_file("/file"));
   expect_file_until_close();
+}
+
+// The claim stands for a holder that is a member again, and has yet to see the new member.
+TEST_P(ReferenceClaimTest, IsAwaitedByANewMemberAlthoughNoNodeIsAbsent) {
+  get_node(kHolder).close_file(file_);
+  ASSERT_OK(get_node(2).stop());
+  const Bytes claim = encode_claim_message({7, 1, 1, 0, {{file_.number, 1}}});
+  ASSERT_OK(deliver_claim(0, claim));
+  ASSERT_OK(deliver_claim(kHolder, claim));
+  ASSERT_OK(get_node(2).start());
+  ASSERT_OK(get_node(2).unlink_file("/file"));
+  cluster_->advance_clock(1s);
+  ASSERT_OK(deliver_claim(2, claim));
+  cluster_->advance_clock(10s);
+  EXPECT_EQ(get_node(2).get_status().filesystem.orphan_count, 1);
+  EXPECT_TRUE(wait_for_free_space(0, empty_space_));
+}
+
+TEST_P(ReferenceClaimTest, IsNotAwaitedByANewMemberIfNoneExists) {
+  get_node(kHolder).close_file(file_);
+  ASSERT_OK(get_node(2).stop());
+  ASSERT_OK(get_node(2).start());
+  ASSERT_OK(get_node(2).unlink_file("/file"));
+  cluster_->advance_clock(500ms);
+  EXPECT_EQ(get_node(2).get_status().filesystem.orphan_count, 0);
 }
 
 TEST_P(ReferenceClaimTest, SurvivesAColdStartOnAFullVolume) {

@@ -24,6 +24,12 @@ class TemporaryFileTest : public SeededFilesystemTest {
     return {};
   }
 
+  void rejoin_creator() {
+    get_node(0).crash_daemon(10s);
+    cluster_->advance_clock(20s);
+    require_value(cluster_->wait_until_stable());
+  }
+
   const std::string data_ = generate_data(3 * kMiB, 1);
   InodeId file_;
   FreeSpace empty_space_;
@@ -63,14 +69,36 @@ TEST_P(TemporaryFileTest, SurvivesACrashRightAfterItsCreation) {
   EXPECT_TRUE(has_content(node.read_data(entry.attributes.id, 0, kMiB), "data"));
 }
 
-TEST_P(TemporaryFileTest, CannotBeLinkedAfterRejoin) {
-  ASSERT_OK(get_node(0).synchronize_file(file_));
-  ASSERT_OK(cluster_->fence_node(0));
-  get_node(0).set_paused(false);
-  ASSERT_OK(cluster_->wait_until_stable());
-  EXPECT_THAT(get_error_code(link_as("file")), testing::AnyOf(ENOENT, ESTALE));
+TEST_P(TemporaryFileTest, CanBeLinkedAfterARejoin) {
+  rejoin_creator();
+  ASSERT_OK(link_as("file"));
+  get_node(0).close_file(file_);
+  cluster_->advance_clock(60s);
+  EXPECT_EQ(get_node(1).get_status().filesystem.orphan_count, 0);
+  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), data_));
+  ASSERT_OK(get_node(1).unlink_file("/file"));
+  EXPECT_TRUE(wait_for_free_space(1, empty_space_));
+}
+
+TEST_P(TemporaryFileTest, IsFreedOnceIfItIsUnlinkedWhileTheAdopterListsIt) {
+  rejoin_creator();
+  ASSERT_OK(link_as("file"));
+  ASSERT_OK(get_node(0).unlink_file("/file"));
+  EXPECT_EQ(get_error_code(link_as("again")), ENOENT);
+  EXPECT_EQ(get_node(0).get_status().filesystem.orphan_count, 0);
+  EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, SIZE_MAX), data_));
   get_node(0).close_file(file_);
   EXPECT_TRUE(wait_for_free_space(1, empty_space_));
+}
+
+TEST_P(TemporaryFileTest, PassesTheCheckWhileTheAdopterListsIt) {
+  rejoin_creator();
+  ASSERT_OK(link_as("file"));
+  ASSERT_EQ(get_node(1).get_status().filesystem.orphan_count, 1);
+  cluster_->kill_all_nodes();
+  EXPECT_OK(cluster_->run_fsck());
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), data_));
 }
 
 TEST_P(TemporaryFileTest, LinkCancelsReclaim) {

@@ -134,6 +134,7 @@ class ClusterSimulation {
                             {.name_count = 2, .name_length = 20},
                             {.name_count = 3, .name_length = kMaxNameLength},
                             {.name_count = 48, .name_length = 200}};
+    workload_.starts_with_format_1 = !cluster_.get_superblock().has_format_2;
     workload_.has_upgrades = configuration.has_upgrades;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
     workload_.creates_after_batch = configuration.creates_after_batch;

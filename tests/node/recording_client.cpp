@@ -20,6 +20,20 @@ bool may_need_space(OperationKind kind) {
          kind == kWrite || kind == kAppend || kind == kTruncate || kind == kChangeRange;
 }
 
+// True in the cases in which no record can show whether `operation` has taken effect.
+bool may_have_unknown_outcome(const Workload& workload, const Operation& operation, int code) {
+  switch (code) {
+    case kErrorInterrupted:
+      return operation.spans_rejoin && operation.kind == kSynchronize;
+    case kErrorReplayUnknown:
+      return workload.starts_with_format_1 || workload.may_have_disk_errors;
+    case kErrorForwardingUnknown:
+      return true;
+    default:
+      return code == EIO && workload.may_have_disk_errors;
+  }
+}
+
 }  // namespace
 
 Operation& RecordingClient::record_invocation(Operation operation) {
@@ -55,7 +69,7 @@ Task<Result<T>> RecordingClient::record_call(Operation& operation, Task<Result<T
 }
 
 void RecordingClient::record_error(Operation& operation, const Error& error) {
-  if (error.code == kErrorInterrupted || (error.code == EIO && workload_.may_have_disk_errors)) {
+  if (may_have_unknown_outcome(workload_, operation, error.code)) {
     return;
   }
   operation.is_outcome_known = true;

@@ -76,6 +76,7 @@ class Workload {
   bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;
+  bool starts_with_format_1 = false;    // In which a reused slot forgets its replays.
   std::vector<std::string> violations;  // Those that need no model to be seen.
 
  private:

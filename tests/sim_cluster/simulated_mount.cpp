@@ -395,12 +395,13 @@ Task<> SimulatedMount::execute_request(ScheduledRequest& request) {
   call.detach_count = detach_count_;
   if (may_have_effect(call.receipt) && !co_await filesystem_->resolve_receipt(*call.receipt)) {
     co_await scheduler_.confirm_lease();
-    call.fail(kErrorInterrupted);
+    const ChangeState state = call.receipt->state;
+    call.fail(state == ChangeState::kForwarded ? kErrorForwardingUnknown : kErrorReplayUnknown);
     co_return;
   }
   for (const InodeId id : call.description.inodes) {
     if (const int error_code = get_reference_error(id); error_code != 0) {
-      call.fail(is_applied(call.receipt) ? kErrorInterrupted : error_code);
+      call.fail(error_code);
       co_return;
     }
   }

@@ -12,8 +12,13 @@
 
 namespace rollfs {
 
-// The incarnation ended during the call, and no record shows whether it has taken effect.
+// After these three errors, the call may have taken effect. Its incarnation has ended, and either
+// it has no receipt or the node has stopped,
 inline constexpr int kErrorInterrupted = ECONNABORTED;
+// or the slot no longer records the replay of its log,
+inline constexpr int kErrorReplayUnknown = ENOLINK;
+// or the server no longer records the forwarded write.
+inline constexpr int kErrorForwardingUnknown = EREMOTEIO;
 
 struct KernelCacheCalls {
   std::vector<InodeId> invalidated_attributes;
@@ -90,6 +95,15 @@ class SimulatedMount : public MountFrontend,
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
   void drop_idle_references(InodeId id) override;
+  Task<> follow_directory(InodeId /*id*/) override {
+    if (loop_.get_time() < directory_move_time_) {
+      co_await sleep_until(directory_move_time_);
+    }
+  }
+  // The kernel follows no remote rename of a directory for `duration`.
+  void delay_directory_moves(Duration duration) {
+    directory_move_time_ = loop_.get_time() + duration;
+  }
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override {
     return open_files_.get_open_counts(id);
   }
@@ -198,6 +212,7 @@ class SimulatedMount : public MountFrontend,
   bool is_serving_ = false;
   bool is_paused_ = false;
   bool is_replacing_daemon_ = false;
+  TimePoint directory_move_time_;
   std::vector<InodeId> deferred_drops_;  // Until resume_filesystem().
   uint64_t detach_count_ = 0;
   uint64_t reply_detach_count_ = 0;

@@ -16,6 +16,7 @@
 #include "daemon/supervisor/claimer_process.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
+#include "fuse/caller/fork_monitor.h"
 #include "fuse/caller/process_watcher.h"
 #include "fuse/caller/thread_status.h"
 #include "fuse/recovery/recovery_memory.h"
@@ -32,6 +33,7 @@ constexpr Duration kFinalInvalidationTimeout = 1s;
 constexpr Duration kMinLeaseForReplacement = 1500ms;
 // For tests: if it is set, a restart proceeds as on a kernel before 6.9.
 constexpr const char* kNoResendVariable = "ROLLFS_TEST_WITHOUT_RESEND";
+constexpr SnapshotSection kForkSocketSection{"supervisor.fork_socket"};
 
 // Protects this process and the daemon from render jobs that exhaust the CPU or the memory. Each
 // step needs a privilege, and is skipped without it.
@@ -66,12 +68,14 @@ Result<> fork_daemon(const KernelMount& mount, const SharedState::Pointer& state
 class Supervisor {
  public:
   Supervisor(const KernelMount& mount, const SharedState::Pointer& state,
-             const SupervisorCallbacks& callbacks)
+             const SupervisorCallbacks& callbacks, FileDescriptor fork_socket = {})
       : mount_(mount),
         state_pointer_(state),
         state_(*state),
         state_descriptor_(SharedState::get_descriptor(state)),
         callbacks_(callbacks),
+        fork_socket_(fork_socket.is_valid() ? std::move(fork_socket)
+                                            : create_fork_socket().value_or(FileDescriptor())),
         is_ready_(!callbacks.handle_ready),
         replaced_handover_count_(state_.supervisor_handover_count) {}
 
@@ -236,6 +240,10 @@ class Supervisor {
     writer.write(SupervisorHeader{format, daemon_.handover_count, is_logging_to_syslog()});
     writer.write_descriptor(state_descriptor_);
     mount_.save_state(writer);
+    if (fork_socket_.is_valid()) {
+      writer.write_section(kForkSocketSection,
+                           [&] { writer.write_descriptor(fork_socket_.get()); });
+    }
     auto [sender, receiver] = TRY(HandoverChannel::create_pair());
     const Snapshot snapshot = TRY(writer.take_snapshot());
     TRY(sender.send_message(HandoverMessageType::kSupervisorState, snapshot, 0s));
@@ -285,6 +293,7 @@ class Supervisor {
   SharedState& state_;
   int state_descriptor_;
   const SupervisorCallbacks& callbacks_;
+  FileDescriptor fork_socket_;  // The daemons duplicate it.
   bool is_ready_;
   RestartPolicy restart_policy_;
   std::set<pid_t> crashed_process_ids_;  // Those that have not been reaped.
@@ -371,11 +380,13 @@ Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& cal
   }
   const SharedState::Pointer state = TRY(SharedState::map_file(reader.read_descriptor()));
   const KernelMount mount = TRY(KernelMount::restore_state(reader));
+  FileDescriptor fork_socket;
+  reader.read_section(kForkSocketSection, [&] { fork_socket = reader.read_descriptor(); });
   TRY(reader.check_complete());
   // The kernel has named the process after the link in /proc.
   ::prctl(PR_SET_NAME, program_invocation_short_name);
   state->supervisor_handover_count = header.handover_count;
-  Result<> result = Supervisor(mount, state, callbacks).run(signals);
+  Result<> result = Supervisor(mount, state, callbacks, std::move(fork_socket)).run(signals);
   if (!result && header.is_logging_to_syslog) {
     log_error("{}", result.error().to_string());
   }

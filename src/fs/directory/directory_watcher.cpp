@@ -62,9 +62,13 @@ Task<Result<LockGuard>> DirectoryWatcher::lock_name(RecordNumber number) {
   co_return co_await volume_.lock(LockType::kDirectoryName, number, LockMode::kExclusive);
 }
 
-Task<> DirectoryWatcher::wait_for_other_nodes(RecordNumber number) {
-  // It fails only if the incarnation ends, which does not undo the rename.
-  std::ignore = co_await lock_name(number);
+Task<> DirectoryWatcher::wait_for_other_nodes(std::array<RecordNumber, 2> numbers) {
+  for (const RecordNumber number : numbers) {
+    if (number != 0) {
+      // It fails only if the incarnation ends, which does not undo the rename.
+      std::ignore = co_await lock_name(number);
+    }
+  }
 }
 
 void DirectoryWatcher::stop() {

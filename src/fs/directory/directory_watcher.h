@@ -28,8 +28,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<> watch_name(InodeId id);
   // Locks the name of a directory for its rename or removal.
   Task<Result<LockGuard>> lock_name(RecordNumber number);
-  // Call after a rename of the directory, without any lock.
-  Task<> wait_for_other_nodes(RecordNumber number);
+  // Call after a rename of the directories, without any lock. Ignores the number 0.
+  Task<> wait_for_other_nodes(std::array<RecordNumber, 2> numbers);
   // As DirectoryLocator::start_following(), but returns when the kernel has looked the directory
   // up.
   Task<> follow_directory(InodeId id, std::shared_ptr<void> pin);

@@ -321,6 +321,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 
   InodeFields fields = make_fields(services.volume, file);
   fields.link_count = 0;
+  fields.is_temporary = services.volume.has_format_2();
   const std::shared_ptr<Inode> inode =
       services.inodes.create(std::move(prepared.record), fields, std::move(acls));
   pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
@@ -351,7 +352,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     co_return make_error(EPERM);
   }
   if (const uint32_t link_count = inode->get_fields().link_count;
-      (link_count == 0 && !services.orphans.is_temporary_file(id)) || link_count >= kMaxLinkCount) {
+      (link_count == 0 && !services.orphans.is_linkable(*inode)) || link_count >= kMaxLinkCount) {
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
   CO_TRY(services.losses.check_publication(*inode));
@@ -361,7 +362,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   record_logged_change(services.volume, receipt, id);
   InodeFields& fields = inode->modify_fields();
   if (fields.link_count++ == 0) {
-    services.orphans.cancel_reclaim(id);
+    services.orphans.cancel_reclaim(*inode);
   }
   fields.change_time = services.volume.get_timestamp();
   fields.last_parent = parent.number;

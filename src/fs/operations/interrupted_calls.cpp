@@ -43,6 +43,9 @@ Task<Result<>> InterruptedCalls::resolve_receipt(ChangeReceipt& receipt) {
   const bool is_durable = CO_TRY(co_await is_change_durable(receipt));
   count_probe(is_durable ? "fs.interrupted_call_finished" : "fs.interrupted_call_repeated");
   receipt.set_state(is_durable ? ChangeState::kApplied : ChangeState::kNoEffect);
+  if (is_durable) {
+    co_await services_.watcher.wait_for_other_nodes(receipt.moved_directories);
+  }
   if (!is_durable || receipt.inode == InodeId{}) {
     co_return {};
   }

@@ -69,6 +69,11 @@ Result<> check_entry(const LockedName& name, const ExpectedInodes& expected) {
   return check_expected_inodes(expected, name.entry ? name.entry->inode : InodeId{});
 }
 
+// Returns 0 unless the rename of `name` moves a directory.
+RecordNumber get_moved_directory(const LockedName& name) {
+  return name.is_directory() && !name.is_removed ? name.entry->inode.number : 0;
+}
+
 Result<> check_rename(const LockedName& source, const LockedName& target, RenameMode mode) {
   if (!source.entry || (mode == RenameMode::kExchange && !target.entry) ||
       (*target.directory)->get_fields().is_removed) {
@@ -142,6 +147,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   }
   CO_TRY(co_await locks.lock_times());
 
+  const std::array moved_directories{get_moved_directory(from), get_moved_directory(to)};
+  if (receipt != nullptr) {
+    receipt->moved_directories = moved_directories;
+  }
   const bool reuses_bucket = (*to.bucket)->has_local_change();
   {
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
@@ -168,11 +177,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   locks.unlock();
-  for (const LockedName& name : names) {
-    if (name.is_directory() && !name.is_removed) {
-      co_await services.watcher.wait_for_other_nodes(name.entry->inode.number);
-    }
-  }
+  co_await services.watcher.wait_for_other_nodes(moved_directories);
   co_return {};
 }
 

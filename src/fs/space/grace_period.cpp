@@ -4,11 +4,14 @@
 #include <set>
 
 #include "base/scope_exit.h"
+#include "rpc/call.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kQueryInterval = 100ms;
 constexpr SnapshotSection kSection{"fs.grace_period"};
 
 // A skipped view can have held the whole recovery of a departed member.
@@ -39,10 +42,49 @@ void GracePeriod::apply_view(std::shared_ptr<const View> view) {
   } else if (view_ && !view_->recoveries.empty()) {
     start_periods(kDuration);
     start_disk_probes();
-  } else if (!view_ && has_absent_node(*view)) {
-    get_period(GraceKind::kClaimDelivery).end_time = get_time() + kClaimDeliveryDuration;
   }
-  view_ = std::move(view);
+  if (!std::exchange(view_, std::move(view)) && view_->recoveries.empty()) {
+    await_earlier_claims();
+  }
+}
+
+// A claimer learns of a new member only from the view on the disk. Its own node need not be absent,
+// since it restores its references as a member.
+void GracePeriod::await_earlier_claims() {
+  const Member* const coordinator = view_->find_member(view_->coordinator);
+  const bool expects_claim =
+      has_absent_node(*view_) || coordinator == nullptr || is_active(GraceKind::kClaimDelivery);
+  if (!expects_claim && coordinator->id.slot == volume_.slot) {
+    return;
+  }
+  const TimePoint end_time = get_time() + kClaimDeliveryDuration;
+  get_period(GraceKind::kClaimDelivery).end_time = end_time;
+  if (!expects_claim) {
+    query_task_.spawn(query_claims({coordinator->host, coordinator->port}, end_time));
+  }
+}
+
+// Ends kClaimDelivery if the member at `address` neither has nor awaits a claim, unless a failure
+// has moved its `end_time`.
+Task<> GracePeriod::query_claims(Address address, TimePoint end_time) {
+  const Bytes query = make_inspection_call(
+      encode_claim_message({.claim_id = ClaimMessage::kQueryId, .version = view_->epoch}));
+  while (get_time() < end_time) {
+    const Result<Bytes> response = co_await run_with_timeout(
+        volume_.get_loop(), kClaimDeliveryDuration,
+        perform_call(volume_.environment,
+                     {volume_.superblock.secret, volume_.superblock.rotation.other_secret}, address,
+                     query));
+    if (!response || get_period(GraceKind::kClaimDelivery).end_time != end_time) {
+      co_return;
+    }
+    if (*response == Bytes(sizeof(Le32))) {
+      end_period(GraceKind::kClaimDelivery);
+      notify_unclaimed_orphans();
+      co_return;
+    }
+    co_await sleep_for(volume_.get_loop(), kQueryInterval);
+  }
 }
 
 void GracePeriod::handle_failure() {
@@ -76,6 +118,12 @@ void GracePeriod::end_all_periods() {
 Result<Bytes> GracePeriod::receive_claim(ByteSpan request) {
   const ClaimMessage message = TRY(decode_claim_message(request));
   Bytes response;
+  if (message.claim_id == ClaimMessage::kQueryId) {
+    const bool may_have_claim = !view_ || view_->epoch < message.version || !claims_.is_empty() ||
+                                is_active(GraceKind::kClaimDelivery);
+    append_packed(response, Le32(may_have_claim ? 1 : 0));
+    return response;
+  }
   append_packed(response, Le32(claims_.apply_message(message, get_time())));
   notify_unclaimed_orphans();
   start_disk_probes();

@@ -69,6 +69,8 @@ class GracePeriod {
   // The time of the event loop, less the stalls of the disk.
   [[nodiscard]] TimePoint get_time() const;
   void notify_unclaimed_orphans();
+  void await_earlier_claims();
+  Task<> query_claims(Address address, TimePoint end_time);
   void start_disk_probes();
   Task<> run_disk_probes();
 
@@ -85,6 +87,7 @@ class GracePeriod {
   size_t waiting_count_ = 0;
   int data_restoration_count_ = 0;
   TaskScope tasks_;
+  TaskScope query_task_{volume_.get_loop()};
 };
 
 }  // namespace rollfs

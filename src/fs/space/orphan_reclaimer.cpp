@@ -61,6 +61,11 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
     return;
   }
   const InodeId id = inode.get_id();
+  if (fields.is_temporary) {  // The adopter of its first entry frees it.
+    fields.has_removed_link = true;
+    schedule_reference_drop(id);
+    return;
+  }
   const TablePosition position = table_.insert({SlotEntryKind::kOrphan, id.number, id.generation});
   if (!inode.has_durable_link) {
     volume_.log.end_cancellation_wait();
@@ -155,10 +160,19 @@ Task<> OrphanReclaimer::reclaim_unless_linked(InodeId id, TablePosition position
   co_await reclaim_task.join();
 }
 
+bool OrphanReclaimer::is_linkable(const Inode& inode) const {
+  const InodeFields& fields = inode.get_fields();
+  return is_temporary_file(inode.get_id()) || (fields.is_temporary && !fields.has_removed_link);
+}
+
 // The reference of the caller keeps the task from getting the open lock, so it has changed nothing.
-void OrphanReclaimer::cancel_reclaim(InodeId id) {
-  const auto entry = temporary_files_.extract(id);
-  CHECK(!entry.empty());
+// After a rejoin, the entry stays with its adopter until that gets the lock.
+void OrphanReclaimer::cancel_reclaim(Inode& inode) {
+  const auto entry = temporary_files_.extract(inode.get_id());
+  if (entry.empty()) {
+    return;
+  }
+  inode.modify_fields().is_temporary = false;
   entry.mapped().reclaim_task->cancel_all();
   table_.erase(entry.mapped().position);
   --orphan_count_;
@@ -316,6 +330,12 @@ Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition posi
 Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
   LockedDirectory directory;
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  if (inode->get_fields().link_count != 0 && inode->get_fields().is_temporary) {
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    inode->modify_fields().is_temporary = false;
+    table_.erase(position);
+    co_return {};
+  }
   if (inode->get_fields().link_count != 0) {
     co_return make_error(kErrorCorrupt, "it has {} links", inode->get_fields().link_count);
   }

@@ -26,8 +26,10 @@ class OrphanReclaimer {
   // Makes the new, referenced inode `id` an orphan that can get a link.
   void add_temporary_file(InodeId id);
   [[nodiscard]] bool is_temporary_file(InodeId id) const { return temporary_files_.contains(id); }
+  // True for an orphan that has never had a link.
+  [[nodiscard]] bool is_linkable(const Inode& inode) const;
   // Ends the orphan state of a referenced temporary file, in the step that adds its first link.
-  void cancel_reclaim(InodeId id);
+  void cancel_reclaim(Inode& inode);
 
   // Has the kernel drop its idle references to the orphan `id`, after any reply that is on its way.
   void schedule_reference_drop(InodeId id);

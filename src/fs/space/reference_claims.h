@@ -23,6 +23,8 @@ std::vector<RecordRange> make_record_ranges(std::vector<RecordNumber> numbers);
 
 // One part of a claim. A message without ranges only renews it.
 struct ClaimMessage {
+  // With this `claim_id`, a new member asks if any claim may exist in the view `version`.
+  static constexpr uint64_t kQueryId = 0;
   static constexpr size_t kMaxRangeCount = 65'536;
 
   uint64_t claim_id = 0;

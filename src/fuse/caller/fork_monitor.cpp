@@ -1,22 +1,62 @@
 #include "fuse/caller/fork_monitor.h"
 
+#include <fcntl.h>
 #include <linux/cn_proc.h>
 #include <linux/connector.h>
+#include <linux/filter.h>
 #include <linux/netlink.h>
+#include <netinet/in.h>
+#include <sched.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <cstring>
 
+#include "base/log.h"
 #include "fuse/caller/process_status.h"
+#include "fuse/caller/process_watcher.h"
 
 namespace rollfs {
 namespace {
 
 constexpr size_t kPayloadOffset = sizeof(nlmsghdr) + sizeof(cn_msg);
 constexpr uint32_t kForkEvent = 1;  // PROC_EVENT_FORK, whose scope depends on the kernel headers.
-constexpr int kReceiveBufferSize = 16 * kMiB;
+// The kernel doubles it, and charges about 1 KiB per queued event.
+constexpr int kReceiveBufferSize = 64 * kMiB;
+// The supervisor has few descriptors, apart from those that it has inherited.
+constexpr int kSearchedDescriptorCount = 1024;
 
-bool send_operation(int socket, proc_cn_mcast_op operation) {
+template <typename T>
+bool set_socket_option(int socket, int level, int name, const T& value) {
+  return ::setsockopt(socket, level, name, &value, sizeof(value)) == 0;
+}
+
+bool has_socket_option(int socket, int name, int expected_value) {
+  int value = 0;
+  socklen_t size = sizeof(value);
+  return ::getsockopt(socket, SOL_SOCKET, name, &value, &size) == 0 && value == expected_value;
+}
+
+// Accepts the forks of processes, and neither those of threads nor other events.
+bool attach_fork_filter(int socket) {
+  constexpr uint16_t kLoadWord = BPF_LD | BPF_ABS;  // It reads network byte order.
+  auto instructions = std::to_array<sock_filter>({
+      BPF_STMT(kLoadWord, kPayloadOffset + offsetof(proc_event, what)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, htonl(kForkEvent), 0, 5),
+      BPF_STMT(kLoadWord, kPayloadOffset + offsetof(proc_event, event_data.fork.child_pid)),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(kLoadWord, kPayloadOffset + offsetof(proc_event, event_data.fork.child_tgid)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
+      BPF_STMT(BPF_RET, UINT32_MAX),
+      BPF_STMT(BPF_RET, 0),
+  });
+  return set_socket_option(socket, SOL_SOCKET, SO_ATTACH_FILTER,
+                           sock_fprog{instructions.size(), instructions.data()});
+}
+
+// Also binds the socket.
+bool send_subscription(int socket) {
+  const proc_cn_mcast_op operation = PROC_CN_MCAST_LISTEN;
   std::array<std::byte, kPayloadOffset + sizeof(operation)> message{};
   const nlmsghdr header{.nlmsg_len = message.size(), .nlmsg_type = NLMSG_DONE};
   const cn_msg address{.id = {CN_IDX_PROC, CN_VAL_PROC}, .len = sizeof(operation)};
@@ -28,43 +68,68 @@ bool send_operation(int socket, proc_cn_mcast_op operation) {
 
 }  // namespace
 
-Result<std::unique_ptr<ForkMonitor>> ForkMonitor::create(Reactor& reactor) {
+// The connector exists only in the initial network namespace, which root can enter.
+Result<FileDescriptor> create_fork_socket() {
   if (!sees_all_processes()) {
     return make_error(EPERM, "the daemon is outside the initial PID namespace");
   }
+  const FileDescriptor own_namespace(::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  const bool has_switched =
+      own_namespace.is_valid() && ::setns(open_process(1).get(), CLONE_NEWNET) == 0;
   FileDescriptor socket(
       ::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_CONNECTOR));
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = CN_IDX_PROC};
-  if (!socket.is_valid() ||
-      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+  CHECK(!has_switched || ::setns(own_namespace.get(), CLONE_NEWNET) == 0);
+  if (!socket.is_valid()) {
     return make_system_error("cannot open the process event connector");
   }
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kReceiveBufferSize, sizeof(int));
-  std::unique_ptr<DescriptorWatch> watch = TRY(reactor.watch_descriptor(socket.get()));
-  if (!send_operation(socket.get(), PROC_CN_MCAST_LISTEN)) {
-    return make_system_error("cannot subscribe to process events");
-  }
-  return std::make_unique<ForkMonitor>(std::move(socket), std::move(watch));
+  return socket;
 }
 
-// Before Linux 6.6, closing the socket does not lower the kernel's count of listeners.
-ForkMonitor::~ForkMonitor() { send_operation(socket_.get(), PROC_CN_MCAST_IGNORE); }
+Result<FileDescriptor> duplicate_fork_socket(pid_t process_id) {
+  const FileDescriptor process = open_process(process_id);
+  for (int number = 0; process.is_valid() && number < kSearchedDescriptorCount; ++number) {
+    FileDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
+    if (!file.is_valid() && errno != EBADF) {
+      return make_system_error("cannot inspect process {}", process_id);
+    }
+    if (file.is_valid() && has_socket_option(file.get(), SO_DOMAIN, AF_NETLINK) &&
+        has_socket_option(file.get(), SO_PROTOCOL, NETLINK_CONNECTOR)) {
+      return file;
+    }
+  }
+  return make_error(process.is_valid() ? ENOENT : ESRCH);
+}
 
-Result<ForkMonitor::Fork> ForkMonitor::take_fork() {
+Result<ForkMonitor> ForkMonitor::create(FileDescriptor socket) {
+  set_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, kReceiveBufferSize);
+  if (!attach_fork_filter(socket.get()) ||
+      !set_socket_option(socket.get(), SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, CN_IDX_PROC) ||
+      !send_subscription(socket.get())) {
+    return make_system_error("cannot subscribe to process events");
+  }
+  return ForkMonitor(std::move(socket));
+}
+
+void ForkMonitor::read_forks(const std::function<void(pid_t, pid_t)>& handle_fork) const {
   while (true) {
     std::array<std::byte, kPayloadOffset + sizeof(proc_event)> message{};
     sockaddr_nl sender{};
     socklen_t sender_size = sizeof(sender);
-    if (::recvfrom(socket_.get(), message.data(), message.size(), 0,
+    if (::recvfrom(socket_.get(), message.data(), message.size(), MSG_PEEK,
                    reinterpret_cast<sockaddr*>(&sender), &sender_size) < 0) {
-      return make_error(errno);
+      if (errno != ENOBUFS) {
+        return;
+      }
+      log_warning("the kernel has dropped process events, so the origin of an orphan is unknown");
+      continue;
     }
     proc_event event{};
     std::memcpy(&event, &message[kPayloadOffset], sizeof(event));
     const auto& fork = event.event_data.fork;  // NOLINT(*-union-access)
-    if (sender.nl_pid == 0 && event.what == kForkEvent && fork.child_pid == fork.child_tgid) {
-      return Fork{fork.parent_tgid, fork.child_tgid};
+    if (sender.nl_pid == 0) {
+      handle_fork(fork.child_tgid, fork.parent_tgid);
     }
+    ::recv(socket_.get(), nullptr, 0, 0);
   }
 }
 

@@ -3,37 +3,33 @@
 
 #include <sys/types.h>
 
-#include "runtime/reactor.h"
+#include <functional>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
 
 namespace rollfs {
+
+// Returns a socket of the connector that receives nothing yet. The supervisor keeps one open, so
+// that it queues the events while no daemon runs. Fails outside the initial PID namespace.
+Result<FileDescriptor> create_fork_socket();
+// Returns a duplicate of that socket of the process. Fails with ENOENT if it has none.
+Result<FileDescriptor> duplicate_fork_socket(pid_t process_id);
 
 // /proc does not show the origin of a process whose parent has exited. The kernel queues the event
 // in copy_process(), before the child runs.
 class ForkMonitor {
  public:
-  struct Fork {
-    pid_t parent_id = 0;
-    pid_t child_id = 0;
-  };
+  // Subscribes `socket`, until its last close. Before Linux 6.6, that needs CAP_NET_ADMIN.
+  static Result<ForkMonitor> create(FileDescriptor socket);
 
-  // Fails outside the initial PID and network namespaces. Before Linux 6.6, it needs CAP_NET_ADMIN.
-  static Result<std::unique_ptr<ForkMonitor>> create(Reactor& reactor);
-
-  ForkMonitor(FileDescriptor socket, std::unique_ptr<DescriptorWatch> watch)
-      : socket_(std::move(socket)), watch_(std::move(watch)) {}
-  ForkMonitor(const ForkMonitor&) = delete;
-  ForkMonitor& operator=(const ForkMonitor&) = delete;
-  ~ForkMonitor();
-
-  // Returns the oldest event. Fails with EAGAIN if there is none, and once with ENOBUFS after the
-  // kernel has dropped events.
-  Result<Fork> take_fork();
-  // Call it after EAGAIN.
-  Suspension wait_for_event() { return watch_->readable.wait(); }
+  // Removes each event only after `handle_fork` has returned, so that a crash loses none.
+  void read_forks(const std::function<void(pid_t child_id, pid_t parent_id)>& handle_fork) const;
 
  private:
+  explicit ForkMonitor(FileDescriptor socket) : socket_(std::move(socket)) {}
+
   FileDescriptor socket_;
-  std::unique_ptr<DescriptorWatch> watch_;
 };
 
 }  // namespace rollfs

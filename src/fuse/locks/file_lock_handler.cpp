@@ -114,6 +114,7 @@ void FileLockHandler::recover_state() {
 
 void FileLockHandler::publish_owner(OwnerKey key, uint64_t file_handle) {
   confirmed_owners_.insert(key);
+  lost_locks_.start_monitoring();
   table_.get_record().set_entry(get_entry_kind(key.kind), key.inode, key.owner, file_handle);
 }
 

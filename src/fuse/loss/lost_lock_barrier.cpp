@@ -22,12 +22,15 @@ inline constexpr auto kLastEnumerator<ProcessClassification> = ProcessClassifica
 namespace {
 
 constexpr SnapshotSection kUnscannedSection{"fuse.lost_lock_suspects"};
+constexpr SnapshotSection kLineageSection{"fuse.process_lineage"};
 
 // Reading the mappings of a process can wait for its mmap(), and that for a page READ. So the READ
 // fails after this time, and the kernel repeats it.
 constexpr Duration kPageReadTimeout = 2s;
 // How long the scan of a blocked process delays that of the next one.
 constexpr Duration kMaxScanDelay = 250ms;
+// No fork wakes the daemon. Each decision first reads the queued events.
+constexpr Duration kForkPollInterval = 250ms;
 
 bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
@@ -118,10 +121,14 @@ Task<Result<>> LostLockBarrier::check_caller(const Request& request) {
     co_return {};
   }
   bool is_denied = !descriptions_.empty() && (!caller || !can_list_descriptors(thread_id));
-  for (std::optional<ProcessIds> ids = caller; ids && !is_denied;
-       ids = read_process_ids(ids->parent_id)) {
-    co_await wait_for_scan(ids->process_id);
-    if (denied_processes_.contains(ids->process_id)) {
+  std::vector<pid_t> process_ids =
+      lineage_.list_ancestors(caller.value_or(ProcessIds()).process_id);
+  for (std::optional<ProcessIds> ids = caller; ids; ids = read_process_ids(ids->parent_id)) {
+    process_ids.push_back(ids->process_id);
+  }
+  for (auto id = process_ids.begin(); id != process_ids.end() && !is_denied; ++id) {
+    co_await wait_for_scan(*id);
+    if (denied_processes_.contains(*id)) {
       deny_process_tree(caller->process_id);
       is_denied = true;
     }
@@ -157,7 +164,7 @@ void LostLockBarrier::add_unscanned_process(pid_t process_id) {
 
 // Continues the work of the previous daemon, and finds the children that it has not seen.
 void LostLockBarrier::resume_classification() {
-  if (!has_processes()) {
+  if (!has_processes() && lineage_.get_process_count() == 0) {
     return;
   }
   start_monitoring();
@@ -227,32 +234,68 @@ void LostLockBarrier::deny_process_tree(pid_t process_id) {
     if (!processes_.watch_process(id)) {
       unwatched_processes_.insert(id);
     }
-    std::ranges::copy_if(list_child_processes(id), std::back_inserter(stack),
-                         [this](pid_t child_id) { return !denied_processes_.contains(child_id); });
+    for (const auto& child_ids : {list_child_processes(id), lineage_.list_children(id)}) {
+      std::ranges::copy_if(child_ids, std::back_inserter(stack), [this](pid_t child_id) {
+        return !denied_processes_.contains(child_id);
+      });
+    }
   }
 }
 
+// Reads no event, because the successor in a live upgrade calls it before the commit.
 void LostLockBarrier::start_monitoring() {
-  if (exit_monitor_.get_task_count() == 0) {
-    exit_monitor_.spawn(monitor_exits());
-  }
-  if (forks_) {
+  if (monitors_.get_task_count() > 0) {
     return;
   }
-  if (Result<std::unique_ptr<ForkMonitor>> forks = ForkMonitor::create(workers_.get_reactor())) {
-    forks_ = std::move(*forks);
-    tasks_.spawn(monitor_forks());
-  } else {
-    log_warning("cannot find the orphans of processes that lost a file lock: {}",
-                forks.error().to_string());
+  monitors_.spawn(monitor_exits());
+  if (const Result<> result = subscribe_to_forks(); !result) {
+    log_warning("cannot find the orphans of processes that lose a file lock: {}",
+                result.error().to_string());
+    return;
   }
+  monitors_.spawn(monitor_forks());
+  if (lineage_.get_process_count() == 0) {
+    for (const pid_t process_id : list_processes()) {
+      lineage_.add_process(process_id,
+                           read_process_ids(process_id).value_or(ProcessIds()).parent_id);
+    }
+  }
+}
+
+// A supervisor of release 1.2.1 gets its socket only after the upgrade of its daemon.
+Result<> LostLockBarrier::subscribe_to_forks() {
+  Result<FileDescriptor> socket = duplicate_fork_socket(supervisor_id_);
+  if (socket || socket.error().code != ENOENT) {
+    supervisor_id_ = 0;
+  }
+  if (!socket && !forks_) {
+    socket = create_fork_socket();
+  }
+  FileDescriptor descriptor = TRY(std::move(socket));
+  ForkMonitor forks = TRY(ForkMonitor::create(std::move(descriptor)));
+  if (forks_) {
+    apply_process_events();
+  }
+  forks_ = std::move(forks);
+  return {};
 }
 
 Task<> LostLockBarrier::monitor_forks() {
-  for (apply_process_events(); has_processes(); apply_process_events()) {
-    co_await forks_->wait_for_event();
+  for (size_t live_count = 0;; co_await sleep_for(loop_, kForkPollInterval)) {
+    if (supervisor_id_ != 0) {
+      std::ignore = subscribe_to_forks();
+    }
+    const bool should_prune = lineage_.get_process_count() > 2 * live_count;
+    std::vector<pid_t> exited_ids = should_prune ? lineage_.list_processes() : std::vector<pid_t>();
+    std::erase_if(exited_ids, std::not_fn(has_exited));
+    apply_process_events();  // Includes all forks of those processes.
+    for (const pid_t process_id : exited_ids) {
+      if (has_exited(process_id)) {  // Otherwise a new process has the identifier.
+        lineage_.remove_process(process_id);
+      }
+    }
+    live_count = should_prune ? lineage_.get_process_count() : live_count;
   }
-  forks_.reset();
 }
 
 Task<> LostLockBarrier::monitor_exits() {
@@ -269,23 +312,25 @@ void LostLockBarrier::apply_process_events() {
   while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
     exited_ids.push_back(*process_id);
   }
-  while (forks_) {
-    const Result<ForkMonitor::Fork> fork = forks_->take_fork();
-    if (fork && denied_processes_.contains(fork->parent_id)) {
-      deny_process_tree(fork->child_id);
-    } else if (fork && unscanned_processes_.contains(fork->parent_id)) {
-      add_unscanned_process(fork->child_id);
-      if (full_scans_.get_task_count() == 0) {
-        full_scans_.spawn(scan_all_processes());
-      }
-    } else if (!fork && fork.error().code != ENOBUFS) {
-      break;
-    }
+  if (forks_) {
+    forks_->read_forks(std::bind_front(&LostLockBarrier::apply_fork, this));
   }
   for (const pid_t process_id : exited_ids) {
     denied_processes_.erase(process_id);
     unwatched_processes_.erase(process_id);
     table_.get_record().erase_entry(EntryKind::kDeniedProcess, 0, process_id);
+  }
+}
+
+void LostLockBarrier::apply_fork(pid_t child_id, pid_t parent_id) {
+  lineage_.add_process(child_id, parent_id);
+  if (denied_processes_.contains(parent_id)) {
+    deny_process_tree(child_id);
+  } else if (unscanned_processes_.contains(parent_id)) {
+    add_unscanned_process(child_id);
+    if (full_scans_.get_task_count() == 0) {
+      full_scans_.spawn(scan_all_processes());
+    }
   }
 }
 
@@ -296,6 +341,9 @@ void LostLockBarrier::save_state(SnapshotWriter& writer) const {
   }
   writer.write(descriptions_, classifications);
   processes_.save_state(writer);
+  if (lineage_.get_process_count() > 0) {
+    writer.save_component(kLineageSection, lineage_);
+  }
   if (!descriptions_.empty()) {
     writer.write_section(kUnscannedSection,
                          [&] { writer.write(std::optional(unscanned_processes_)); });
@@ -312,6 +360,7 @@ Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
   reader.read_section(kUnscannedSection, [&] { reader.read_into(unscanned_ids); });
   // Release 1.2.1 writes this section to keep release 1.2.0 from taking over.
   reader.read_section({"fuse.barred_processes"}, [&] { reader.read<bool>(); });
+  reader.restore_component(kLineageSection, lineage_);
   TRY(processes_.restore_state(reader));
   TRY(reader.get_status());
   if (!unscanned_ids && !descriptions_.empty()) {  // Release 1.2.1 has served no OPEN of the files.
@@ -333,6 +382,7 @@ Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
 }
 
 void LostLockBarrier::publish_state() {
+  lineage_.publish_state();
   RecoveryRecord& record = table_.get_record();
   for (const auto& [inode, file_handle] : descriptions_) {
     record.set_entry(EntryKind::kLostLock, inode, file_handle);
@@ -346,6 +396,7 @@ void LostLockBarrier::publish_state() {
 }
 
 void LostLockBarrier::recover_state() {
+  lineage_.recover_state();
   RecoveryRecord& record = table_.get_record();
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostLock)) {
     descriptions_.emplace(entry.inode, entry.key);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fuse/caller/fork_monitor.h"
+#include "fuse/caller/process_lineage.h"
 #include "fuse/caller/process_watcher.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
@@ -14,19 +15,23 @@ namespace rollfs {
 
 // Such a process believes that it excludes others, whatever file it writes. So each process that
 // has the file open or mapped at the loss is *denied* until it exits, and so are its descendants.
+// The barrier follows all forks from the first lock on, to know the orphans among those.
 //
 // At the loss, all processes become *unscanned*. None opens a file before its scan, so every
 // description that a scan finds is from before the loss. A request waits only for the scans of its
 // process and of the ancestors, because that of a blocked process can take any time.
 class LostLockBarrier {
  public:
-  LostLockBarrier(dev_t device_number, InodeTable& table, WorkerThreads& workers,
-                  ProcessWatcher processes)
+  LostLockBarrier(dev_t device_number, pid_t supervisor_id, InodeTable& table,
+                  WorkerThreads& workers, ProcessWatcher processes)
       : device_number_(device_number),
+        supervisor_id_(supervisor_id),
         table_(table),
         workers_(workers),
         processes_(std::move(processes)) {}
 
+  // Precedes the reply that grants a lock.
+  void start_monitoring();
   void record_loss(KernelInodeId inode, uint64_t file_handle);
   // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
   Result<> record_close(const Request& request);
@@ -57,12 +62,14 @@ class LostLockBarrier {
   Task<> scan_process(pid_t process_id);
   void deny_process_tree(pid_t process_id);
 
-  void start_monitoring();
+  Result<> subscribe_to_forks();
   Task<> monitor_forks();
   Task<> monitor_exits();
   void apply_process_events();
+  void apply_fork(pid_t child_id, pid_t parent_id);
 
   dev_t device_number_;
+  pid_t supervisor_id_;  // 0 once `forks_` has the socket of the supervisor, or cannot get it.
   InodeTable& table_;
   WorkerThreads& workers_;
   EventLoop& loop_ = workers_.get_reactor().get_environment().loop;
@@ -72,7 +79,8 @@ class LostLockBarrier {
   std::set<pid_t> denied_processes_;
   ProcessWatcher processes_;             // Watches those, since identifiers are reused,
   std::set<pid_t> unwatched_processes_;  // except these.
-  std::unique_ptr<ForkMonitor> forks_;   // Null unless has_processes() is or has just been true.
+  std::optional<ForkMonitor> forks_;
+  ProcessLineage lineage_{table_.get_record()};
 
   std::set<pid_t> unscanned_processes_;
   std::set<pid_t> running_scans_;         // A subset.
@@ -81,7 +89,7 @@ class LostLockBarrier {
   bool is_scan_queued_ = false;
   WaitQueue scan_finished_;
 
-  TaskScope exit_monitor_{loop_};
+  TaskScope monitors_{loop_};
   TaskScope full_scans_{loop_};
   TaskScope tasks_{loop_};
 };

@@ -62,6 +62,7 @@ enum class EntryKind : uint32_t {
   kRetired,           // Keeps the values of the later kinds.
   kUnscannedProcess,  // The process identifier. The inode is 0.
   kProgramVersion,    // 0, and the data version.
+  kParentProcess,     // The identifiers of a process and of its parent. The inode is 0.
   kMountTag,          // 0, and the tag. The inode is 0.
 };
 
