@@ -26,7 +26,9 @@ A receipt costs a few stores to the shared memory, and no disk command, message 
   claim it. Keeping the file for an hour would have left an orphan after each loss of a node, so the server remembers the unacknowledged identifiers in memory instead.
 - **A server's own writes** pass through its queue too. Both records would end with it, so they get a log position.
 - **`O_TMPFILE`** is repeated, since nobody can reach the first file. Its creation had not been committed at all, so a crash within 80 ms lost an open file.
-  It now takes one commit.
+  It now takes one commit. After a rejoin, another node has its table entry. Moving that back would need one transaction in two logs, so an inode flag says that the entry exists:
+  `linkat` leaves it to the adopter, and an unlink adds no second one.
+- **A directory rename** notes its directories in the receipt, and repeats its wait for the other kernels.
 
 ## Results
 

@@ -21,8 +21,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
   A process that exits without checking `close` learns nothing of a loss.
 - A crash of the daemon or its worker [forgets the threads](cached-size.md#what-remains) that may yet zero pages. So does the first `open` of a file.
-- A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans. So can a new member in the 0.25 s before
-  the claim reaches it, if no registered node is absent, as while the holder restores its references.
+- A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_lapse.md) after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
@@ -60,9 +59,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
   reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
   So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
-- A directory rename that is finished after a rejoin does not repeat its wait for the other nodes' kernels.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
-- After a rejoin, `linkat` of an `O_TMPFILE` file gives `ENOENT`, because another node can have adopted its table entry.
+- On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
+- The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 10 s, against a target of 8 s, and reading all took 36 s (one run, saturated CPUs).
   Each file gets a forced size update.
@@ -269,7 +268,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `failed_ring_write_truncates`, `untraced_efault_write_truncates`, `inflated_size_stays_hidden`,
   `inflated_size_moves_end_lock`, `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
-- The simulator's client accepts every `kErrorInterrupted`, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
+- The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
 - `SampleVolume::verify_usable` accepts a checksum error in any damaged file, so it would miss a repair that writes wrong checksums for one.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.

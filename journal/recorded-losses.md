@@ -37,8 +37,19 @@ A running program compares `data_version` instead of a hash of its block numbers
 | List the processes at the loss, and scan each before its next open or change | Chosen. The lists of denied and unscanned processes survive restarts and upgrades |
 
 The parent links in `/proc` miss `sh -c 'job &'`, whose parent has exited. The process event connector reports every fork before the
-child runs. The daemon subscribes only while a denied or unscanned process exists. `lost_lock_descendants` wrote in 5 of 5 variants
+child runs. `lost_lock_descendants` wrote in 5 of 5 variants
 on 1.2.1, and in none in 20 runs since.
+
+The first version subscribed only from the loss on, and with a socket of the daemon. It missed the orphans from before the loss, and those of a restart.
+
+| Option | Result |
+|---|---|
+| Deny the holder's session | Misses `setsid`, and denies unrelated jobs of one shell. Not built |
+| Mark the holder with an inherited resource limit | Needs no state, but changes the user's process, and `flock 9` in a script would mark only the `flock` command. Not built |
+| Follow all forks from the mount's first lock on | Chosen. The supervisor keeps the socket, and the table of parents is in the recovery memory |
+
+A socket filter drops threads and other events, and the daemon reads the rest four times per second, so a fork wakes nobody.
+The first lock of a mount reads the parent of every process once.
 
 The probe also recognized a `dup2` over the descriptor of a waiting `F_SETLKW`. The system call of the thread that waits for that
 FLUSH shows the same. Answering the wait with `EINTR` to restart it was rejected: without a signal, `ERESTARTSYS` reaches the program.

@@ -40,7 +40,8 @@ The inode still records that its period has begun, which keeps repeated failures
 waits for up to 10 s on its own clock, instead of until a time of day. A claimed orphan gets no such mark, which saves two inode updates and one commit each.
 
 A new member does not know of earlier claims. Making every new mount wait 4 s before it frees a shared file would have been simplest, and would have
-delayed `df` in each new cluster. It waits only if a registered node is absent.
+delayed `df` in each new cluster. It waits if a registered node is absent. That misses a holder that restores its references as a member, so the new member also waits
+until the coordinator has answered that it neither has nor awaits a claim. A lock that the restoring node holds would have left a gap between its admission and the grant.
 
 ## Wrong guess
 
