@@ -191,6 +191,18 @@ TEST_F(NoReplaceRaceTest, CachedSourceThatHasGoneCausesNoEexist) {
   EXPECT_EQ(result.get(), ENOENT);
 }
 
+TEST_F(NoReplaceRaceTest, CachedDirectoryThatHasGoneCausesNoEexist) {
+  const InodeId id = create_remotely("source", "", S_IFDIR | 0777);
+  ASSERT_TRUE(cache_name("source"));
+  auto result = start_blocked_call(
+      "lookup", [&] { return rename_file("source/", "target", RENAME_NOREPLACE); });
+  await_on_loop([&] { return session_->revoke_name(id); });
+  call_on_loop([&] { move_entry("source", "other"); });
+  create_remotely("target", "", S_IFDIR | 0777);
+  unblock_calls();
+  EXPECT_EQ(result.get(), ENOENT);
+}
+
 TEST_F(NoReplaceRaceTest, TargetThatAppearsAfterTheSourceHasGoneCausesNoEexist) {
   create_remotely("source");
   schedule_changes("lookup", {{1, [this] { filesystem_.block_calls("lookup"); }}});

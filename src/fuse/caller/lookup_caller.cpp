@@ -1,10 +1,13 @@
 #include "fuse/caller/lookup_caller.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstdio>
 
+#include "base/file_descriptor.h"
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
@@ -25,6 +28,16 @@ bool is_common_path_call(int64_t number) {
   return std::ranges::count(kNumbers, number) > 0;
 }
 
+std::string read_last_component(uint32_t thread_id, uint64_t path_address) {
+  const FileDescriptor memory(
+      ::open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, PATH_MAX + 1> buffer{};
+  std::ignore = ::pread(memory.get(), buffer.data(), PATH_MAX, static_cast<off_t>(path_address));
+  std::string_view path = buffer.data();
+  path = path.substr(0, path.find_last_not_of('/') + 1);
+  return std::string(path.substr(path.rfind('/') + 1));
+}
+
 }  // namespace
 
 LookupCaller inspect_lookup_caller(uint32_t thread_id) {
@@ -39,7 +52,9 @@ LookupCaller inspect_lookup_caller(uint32_t thread_id) {
   if (has_frame(" fuse_")) {
     return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
             .is_revalidating = has_frame(" fuse_dentry_revalidate"),
-            .refuses_existing_target = refuses_existing_target};
+            .refuses_existing_target = refuses_existing_target,
+            .source_name =
+                refuses_existing_target ? read_last_component(thread_id, call->arguments[1]) : ""};
   }
   if (call && is_common_path_call(call->number)) {
     return {.is_renaming = false};

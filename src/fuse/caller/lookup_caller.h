@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 namespace rollfs {
 
@@ -11,6 +12,7 @@ struct LookupCaller {
   std::optional<bool> is_renaming;       // The name is the source or the target of a rename.
   std::optional<bool> is_revalidating;   // The kernel only compares the result with a dentry.
   bool refuses_existing_target = false;  // RENAME_NOREPLACE
+  std::string source_name;  // The last component of the source of such a call. Empty if unknown.
 };
 
 // Waits until the thread blocks, so the event loop must not call it.

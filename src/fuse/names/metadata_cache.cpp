@@ -328,6 +328,7 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
 
 Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_changing_directories) {
   const KernelInodeId inode = table_.find_inode(id);
+  names_.record_remote_removal(inode);
   if (!names_.has_cached_names(inode, NameBacking::kInode)) {
     co_return;
   }

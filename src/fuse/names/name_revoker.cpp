@@ -62,6 +62,26 @@ void NameRevoker::record_remote_change(KernelInodeId directory) {
   outdated_lookup_expiry_ = std::max(outdated_lookup_expiry_, expiry);
 }
 
+void NameRevoker::record_remote_removal(KernelInodeId inode) {
+  constexpr Duration kMaxCallDuration = 60s;  // Twice the longest stall.
+  const KernelInode& state = table_.get_inode(inode);
+  if (state.name_expiry == TimePoint() && !has_cached_names(inode, NameBacking::kInode)) {
+    return;
+  }
+  get_outdated_names();
+  for (const Name* name : state.names) {
+    outdated_names_[*name] = loop_.get_time() + kMaxCallDuration;
+  }
+}
+
+const std::map<Name, TimePoint>& NameRevoker::get_outdated_names() {
+  if (const TimePoint now = loop_.get_time(); now >= next_sweep_time_) {
+    next_sweep_time_ = now + kMaxCacheTimeout;
+    std::erase_if(outdated_names_, [now](const auto& entry) { return entry.second <= now; });
+  }
+  return outdated_names_;
+}
+
 void NameRevoker::record_rename(uint32_t thread_id, KernelInodeId inode,
                                 KernelInodeId source_parent, NameView target) {
   const bool is_backed_by_parent = !table_.get_inode(inode).is_directory &&

@@ -35,6 +35,10 @@ class NameRevoker {
   void record_remote_change(KernelInodeId directory);
   // A call that started by this time can hold a cached file name that another node has removed.
   [[nodiscard]] TimePoint get_outdated_lookup_expiry() const { return outdated_lookup_expiry_; }
+  // Call before another node may remove the names of the directory or new file `inode`.
+  void record_remote_removal(KernelInodeId inode);
+  // Returns those that a running call can hold without a LOOKUP, with the end of that possibility.
+  const std::map<Name, TimePoint>& get_outdated_names();
 
   // True if the kernel may use a name that `backing` ties to `inode`.
   [[nodiscard]] bool has_cached_names(KernelInodeId inode, NameBacking backing);
@@ -77,6 +81,8 @@ class NameRevoker {
   bool can_expire_;
   TimePoint latest_expiry_;
   TimePoint outdated_lookup_expiry_ = TimePoint::min();
+  std::map<Name, TimePoint> outdated_names_;
+  TimePoint next_sweep_time_;
   TaskScope revocations_;
 };
 

@@ -9,6 +9,14 @@
 #include "runtime/worker_call.h"
 
 namespace rollfs {
+namespace {
+
+bool may_hold_outdated_lookup(const Request& request, const NameRevoker& revoker) {
+  return get_pending_request(request).arrival_time - ResolvedNames::kRetentionDuration <
+         revoker.get_outdated_lookup_expiry();
+}
+
+}  // namespace
 
 std::vector<Name> Operations::list_other_names(const Request& request, NameView name,
                                                InodeId id) const {
@@ -186,12 +194,15 @@ std::optional<Name> Operations::find_possible_source(const Request& request, Nam
                       .value_or(TimePoint::max());
   }
   // A retry uses no cached name.
-  if (is_new && thread_id != 0 && !request.worker_job && !retries_.is_retrying(thread_id) &&
-      get_pending_request(request).arrival_time - ResolvedNames::kRetentionDuration <
-          metadata_cache_.get_name_revoker().get_outdated_lookup_expiry()) {
+  const bool may_hold_cached_name =
+      is_new && thread_id != 0 && !request.worker_job && !retries_.is_retrying(thread_id);
+  std::optional<Name> source = resolved_names_.find_possible_source(thread_id, name, change_time);
+  if (NameRevoker& revoker = metadata_cache_.get_name_revoker();
+      may_hold_cached_name && (may_hold_outdated_lookup(request, revoker) ||
+                               (!source && !revoker.get_outdated_names().empty()))) {
     return Name{};
   }
-  return resolved_names_.find_possible_source(thread_id, name, change_time);
+  return source;
 }
 
 Task<bool> Operations::has_lost_source(const Request& request, Name source) {
@@ -203,15 +214,29 @@ Task<bool> Operations::has_lost_source(const Request& request, Name source) {
   if (!caller.refuses_existing_target || caller.is_revalidating != false) {
     co_return false;
   }
-  const Result<InodeId> parent = resolve_inode(source.parent);
-  if (!parent) {
-    co_return source.parent == 0;
+  NameRevoker& revoker = metadata_cache_.get_name_revoker();
+  if (source.parent == 0 && may_hold_outdated_lookup(request, revoker)) {
+    co_return true;
   }
-  const Result<Entry> entry = co_await filesystem_.lookup(*parent, source.text);
-  if (entry) {
-    filesystem_.drop_references(entry->attributes.id, 1);
+  const NameView own_name{request.header.nodeid, ArgumentReader(request.arguments).read_string()};
+  std::vector<Name> sources = {source};
+  for (const auto& [name, expiry] : revoker.get_outdated_names()) {
+    if (name.text == caller.source_name && own_name != name &&
+        !retries_.is_retrying(request.header.pid)) {
+      sources.push_back(name);
+    }
   }
-  co_return !entry && entry.error().code == ENOENT;
+  for (const Name& name : sources) {
+    if (const Result<InodeId> parent = resolve_inode(name.parent)) {
+      const Result<Entry> entry = co_await filesystem_.lookup(*parent, name.text);
+      if (entry) {
+        filesystem_.drop_references(entry->attributes.id, 1);
+      } else if (entry.error().code == ENOENT) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
 }
 
 // Each rename sets the change time, so the same time before and after proves that none intervened.

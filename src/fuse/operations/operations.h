@@ -49,8 +49,11 @@ class Operations {
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
-  // Drops the references that a successor would not know of.
-  void end_all_retries() { retries_.end_all_retries(); }
+  // Drops the references that a successor would not know of, and the names that would mislead it.
+  void prepare_handover() {
+    retries_.end_all_retries();
+    resolved_names_.displace_unmoved_names();
+  }
   [[nodiscard]] bool has_unfinished_renames() const { return retries_.has_unfinished_renames(); }
   [[nodiscard]] ResolvedNames::State get_resolved_names() const {
     return resolved_names_.get_state();

@@ -241,6 +241,15 @@ void ResolvedNames::displace_name(NameView name) {
   table_.remove_name(name);
 }
 
+void ResolvedNames::displace_unmoved_names() {
+  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table_.get_id_limit(); ++inode) {
+    if (const KernelInode& state = table_.get_inode(inode);
+        state.metadata.has_outdated_name && !state.names.empty()) {
+      displace_name(*state.names.front());
+    }
+  }
+}
+
 void ResolvedNames::erase_expired_records() {
   const TimePoint now = loop_.get_time();
   if (now < next_sweep_time_) {

@@ -71,6 +71,9 @@ class ResolvedNames {
                      bool is_only_link = false);
   // Removes `name` from the table, although a running call may still hold its dentry.
   void displace_name(NameView name);
+  // Precedes a handover. The table has the new name of a directory even if the kernel has failed to
+  // move its dentry, and the successor moves only those whose name is wrong or unknown.
+  void displace_unmoved_names();
   // Call when the dentry that the table has for `name` gets a timeout.
   void share_name(NameView name);
   // Updates the table for a local change, whose lock on the parent excludes all other such calls.

@@ -57,7 +57,7 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
     co_return make_error(EBUSY, "the node is not serving");
   }
   mode_ = Mode::kSuspended;
-  operations_->end_all_retries();
+  operations_->prepare_handover();
   pages_.set_suspended(true);
   mount_worker_.set_suspended(true);
   page_watcher_.set_suspended(true);
