@@ -113,8 +113,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
 - In races, `link` can give a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
-- `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its cached source is a directory, or a scratch file that has just been created, and another node
-  removes that and adds the target between its lookups. So can any cached source across a rejoin or a live upgrade.
+- `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its node is evicted or upgraded between its lookups, and another node removes its cached source and adds the target meanwhile.
 - The `link` of a name that keeps being replaced fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
   ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
@@ -123,7 +122,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - `open` with `O_CREAT` can fail with `ESTALE` after two races in one call, if its caller is outside the daemon's PID namespace or
   does not run for 1 s.
 - A thread that is preempted between finding a dentry and sending its LOOKUP, for the whole local move of that directory, still detaches
-  the mounts below it. A directory that is renamed during a live upgrade of this node, or to a path that a local mount covers, keeps its old path
+  the mounts below it. A directory that is renamed to a path that a local mount covers, or whose move a crash of the daemon interrupts, keeps its old path
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
 - A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.

@@ -67,7 +67,8 @@ in PR, which stays cached, and takes it in EX after two changes. That costs one 
 
 `__d_unalias` needs the lock of the new parent and only tries that of the old one, so no daemon can move a dentry past a
 local call that holds either. A revalidation that is queued only after the pin has ended looks like a new lookup. A live
-upgrade passes on no pin. The renaming node waits only for requests that reach the master before its second one; each leaves
+upgrade passes on no pin: the successor checks every directory against the name in the table. The table has the new name even if `__d_unalias` has failed, so 1 of 600 renames kept its
+old path in 6 of 18 runs of `rename_during_upgrade.py`. The predecessor now drops such names: 0 of 30 runs. The renaming node waits only for requests that reach the master before its second one; each leaves
 in the batch of the release.
 
 ## Results
