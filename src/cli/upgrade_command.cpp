@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cli/upgrade_cluster_command.h"
 #include "cli/upgrade_node_command.h"
 #include "monitor/text_format.h"
 #include "node/control/cluster_commands.h"
@@ -161,6 +162,7 @@ void add_upgrade_command(CLI::App& app, CommandAction& action) {
   parent->require_subcommand(1);
   add_status_subcommand(*parent, action);
   add_upgrade_node_command(*parent, action);
+  add_upgrade_cluster_command(*parent, action);
   add_version_change_options(
       *parent->add_subcommand("finalize",
                               "Raise the protocol version, once every node supports it"),

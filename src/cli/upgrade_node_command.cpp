@@ -4,12 +4,10 @@
 #include "daemon/daemon.h"
 #include "daemon/upgrade/successor.h"
 #include "node/control/control_client.h"
+#include "node/control/inspection_protocol.h"
 
 namespace rollfs {
 namespace {
-
-// Exceeds the sum of the daemon's timeouts.
-constexpr Duration kUpgradeTimeout = 180s;
 
 struct UpgradeArguments {
   std::string mountpoint;
@@ -26,7 +24,8 @@ struct HandoverArguments {
 Result<> run_upgrade(const UpgradeArguments& arguments) {
   const nlohmann::json request = {{"command", kUpgradeNodeCommand},
                                   {"binary", std::filesystem::absolute(arguments.binary).string()}};
-  const Result<nlohmann::json> result = call_daemon(arguments.mountpoint, request, kUpgradeTimeout);
+  const Result<nlohmann::json> result =
+      call_daemon(arguments.mountpoint, request, kNodeUpgradeTimeout);
   if (!result && result.error().code == EOPNOTSUPP) {
     return make_error(EOPNOTSUPP,
                       "the daemon of {} predates live upgrades; unmount, and mount with the new "

@@ -124,6 +124,8 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   daemon->freezer_.emplace(
       environment.loop, *daemon->node_, *daemon->session_, *daemon->inspection_,
       options.is_snapshot ? ChangePolicy::kFail : ChangePolicy::kStart, daemon->is_upgrading_);
+  daemon->remote_upgrade_.emplace(daemon->workers_, *daemon->inspection_, daemon->control_server_,
+                                  std::bind_front(&Daemon::upgrade_node, daemon.get()));
   return daemon;
 }
 

@@ -5,6 +5,7 @@
 #include "daemon/inspection_service.h"
 #include "daemon/supervisor/supervisor.h"
 #include "daemon/upgrade/handover_protocol.h"
+#include "daemon/upgrade/remote_upgrade.h"
 #include "fuse/session.h"
 #include "node/control/control_server.h"
 #include "node/node.h"
@@ -89,6 +90,7 @@ class Daemon {
   std::unique_ptr<Node> node_;
   std::optional<InspectionService> inspection_;
   std::optional<Freezer> freezer_;
+  std::optional<RemoteUpgrade> remote_upgrade_;
   bool is_serving_ = false;
   bool is_upgrading_ = false;
   std::optional<Result<>> exit_cause_;

@@ -24,6 +24,7 @@ class ClusterQuery {
   Result<Answers> query_all_members(const nlohmann::json& query);
   // Returns the names of the members whose answer has `key` false, as text. Empty without any.
   [[nodiscard]] std::string format_members_without(const Answers& answers, const char* key) const;
+  Result<nlohmann::json> query_member(SlotIndex slot, const nlohmann::json& query) const;
   Result<nlohmann::json> query_local_node(const nlohmann::json& query) const;
 
   // Returns node_id, name and state (member, suspect, evicted or unknown) of the node in `slot`.
@@ -35,8 +36,6 @@ class ClusterQuery {
 
  private:
   ClusterQuery() = default;
-
-  Result<nlohmann::json> query_member(SlotIndex slot, const nlohmann::json& query) const;
 
   std::filesystem::path mountpoint_;
   SlotIndex local_slot_ = 0;

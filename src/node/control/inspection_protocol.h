@@ -23,11 +23,18 @@ inline constexpr std::string_view kOrphansQuery = "orphans";
 inline constexpr std::string_view kOpenFilesQuery = "open_files";
 inline constexpr std::string_view kAclSupportQuery = "acl_support";
 inline constexpr std::string_view kFreezeStateQuery = "freeze_state";
-// Only these two have an effect.
+inline constexpr std::string_view kUpgradeStateQuery = "upgrade_state";
+// Only these have an effect.
+inline constexpr std::string_view kStartUpgradeQuery = "start_upgrade";
 inline constexpr std::string_view kFreezeQuery = "freeze";
 inline constexpr std::string_view kThawQuery = "thaw";
 
+// How the error for a query that the daemon lacks starts, in every release.
+inline constexpr std::string_view kUnknownQueryMessage = "unknown query";
+
 inline constexpr Duration kMaxFreezeTimeout = 600s;
+// Exceeds the sum of the daemon's timeouts in a live upgrade.
+inline constexpr Duration kNodeUpgradeTimeout = 180s;
 
 // The maximum length of a list of locks or inodes. It bounds the time for which a query occupies
 // the event loop.

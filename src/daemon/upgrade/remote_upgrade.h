@@ -1,0 +1,30 @@
+// The daemon's side of `rollfs upgrade cluster`.
+#pragma once
+
+#include "daemon/inspection_service.h"
+#include "runtime/worker_threads.h"
+
+namespace rollfs {
+
+// Answers kUpgradeStateQuery and kStartUpgradeQuery. No part of a query selects the binary.
+class RemoteUpgrade {
+ public:
+  // `control_server` is null while the daemon accepts no command. `upgrade_node` handles
+  // kUpgradeNodeCommand.
+  RemoteUpgrade(WorkerThreads& workers, InspectionService& inspection,
+                const std::unique_ptr<ControlServer>& control_server, ControlHandler upgrade_node);
+
+ private:
+  using Json = nlohmann::json;
+
+  Task<Result<Json>> report_state(Json query);
+  Task<Result<Json>> start_upgrade(Json query);
+  Task<Result<Json>> run_upgrade(ControlRequest request);
+
+  WorkerThreads& workers_;
+  const std::unique_ptr<ControlServer>& control_server_;
+  ControlHandler upgrade_node_;
+  std::optional<std::string> error_;  // Of the last upgrade that a query has started.
+};
+
+}  // namespace rollfs
