@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/control/control_protocol.h"
 #include "node/control/inspection_protocol.h"
+#include "node/incarnation.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -168,6 +169,10 @@ Task<> Freezer::expire_freeze() {
 void Freezer::update_policy() {
   const bool must_wait = is_active() && thawed_policy_ == ChangePolicy::kStart;
   session_.set_change_policy(must_wait ? ChangePolicy::kWait : thawed_policy_);
+  thaw_wait_.reset();
+  if (Incarnation* incarnation = node_.find_incarnation(); must_wait && incarnation != nullptr) {
+    thaw_wait_.emplace(incarnation->get_locks().get_wait_ledger().add_remote_wait());
+  }
 }
 
 }  // namespace rollfs

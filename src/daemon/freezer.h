@@ -42,6 +42,8 @@ class Freezer {
   ChangePolicy thawed_policy_;
   const bool& is_upgrading_;
   std::optional<TimePoint> deadline_;
+  // A held call can block an invalidation that another node awaits.
+  std::optional<WaitLedger::Entry> thaw_wait_;
   bool is_flushed_ = false;
   // Since the last thaw, a freeze has timed out.
   bool was_interrupted_ = false;

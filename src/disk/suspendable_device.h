@@ -17,6 +17,7 @@ class SuspendableDevice final : public BlockDevice {
   // execute any more.
   Task<> suspend();
   void resume();
+  [[nodiscard]] bool is_idle() const { return running_count_ == 0 && !is_suspended_; }
 
   [[nodiscard]] uint64_t get_size() const override { return device_->get_size(); }
   [[nodiscard]] uint32_t get_sector_size() const override { return device_->get_sector_size(); }

@@ -132,7 +132,7 @@ Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
   });
   update_lock(lock);
   if (waiter.is_linked()) {
-    ListedWait wait{{name, mode, loop_.get_time()}};
+    ListedWait wait{{name, mode, loop_.get_time()}, {}, ledger_.allocate_serial()};
     if (queueing != LockQueueing::kYielding) {
       waits_.push_back(wait);
     }
@@ -238,6 +238,7 @@ Result<> LockClient::handle_grant(const LockGrant& grant) {
     watchers_[grant.name] = std::make_shared<std::vector<NodeId>>(grant.watchers);
   }
   lock.apply_grant(grant);
+  record_obligation(lock);
   update_lock(lock);
   return {};
 }
@@ -257,8 +258,36 @@ void LockClient::handle_denial(const LockDenial& denial) {
 void LockClient::handle_callback(const LockCallback& callback) {
   if (CachedLock* lock = find_lock(callback.name)) {
     lock->apply_conflicts(callback.conflicts);
+    record_obligation(*lock);
     update_lock(*lock);
   }
+}
+
+void LockClient::record_obligation(const CachedLock& lock) {
+  if (lock.get_conflicting_mode() != LockMode::kNull) {
+    obligation_serials_.try_emplace(lock.get_name(), ledger_.allocate_serial());
+  }
+}
+
+WaitSnapshot LockClient::take_wait_snapshot() const {
+  WaitSnapshot snapshot = ledger_.take_snapshot();
+  for (const auto& [name, serial] : obligation_serials_) {
+    if (const CachedLock* lock = find_lock(name);
+        lock != nullptr && lock->get_conflicting_mode() != LockMode::kNull) {
+      snapshot.obligations.push_back({name, serial});
+    }
+  }
+  for (const ListedWait& wait : waits_) {
+    const CachedLock& lock = *find_lock(wait.name);
+    // A conversion queues behind the request that this node blocks.
+    const bool awaits_grant = !is_covering(lock.get_held_mode(), wait.mode) &&
+                              lock.get_conflicting_mode() == LockMode::kNull;
+    if (awaits_grant ||
+        (lock.is_write_blocked() && !is_covering(LockMode::kProtectedRead, wait.mode))) {
+      snapshot.remote_waits.push_back({wait.name, wait.serial});
+    }
+  }
+  return snapshot;
 }
 
 void LockClient::update_lock(CachedLock& lock) {
@@ -381,6 +410,8 @@ void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
     router_.send_to_master(*release);
     callbacks_.on_release(name, release->previous_mode);
   }
+  obligation_serials_.erase(name);
+  record_obligation(lock);
   held_lock_count_ -= lock.get_held_mode() == LockMode::kNull ? 1 : 0;
   update_lock(lock);
   work_added_.notify_all();  // The end of this task can make an eviction due.
@@ -439,7 +470,10 @@ LockGuard LockClient::restore_guard(LockName name, LockMode mode) {
 }
 
 void LockClient::resume() {
-  visit_locks([this](CachedLock& lock) { update_lock(lock); });
+  visit_locks([this](CachedLock& lock) {
+    record_obligation(lock);
+    update_lock(lock);
+  });
   worker_.spawn(run_worker());
 }
 

@@ -64,6 +64,8 @@ class LockClient {
   [[nodiscard]] LockRanges& get_ranges() { return ranges_; }
   [[nodiscard]] size_t get_held_lock_count() const { return held_lock_count_; }
   [[nodiscard]] std::vector<LockWait> list_waits() const { return {waits_.begin(), waits_.end()}; }
+  [[nodiscard]] WaitLedger& get_wait_ledger() { return ledger_; }
+  [[nodiscard]] WaitSnapshot take_wait_snapshot() const;
   // This and list_held_locks() omit implied locks.
   [[nodiscard]] LockMode get_held_mode(LockName name) const;
   [[nodiscard]] WatcherList find_watchers(LockName name) const;
@@ -72,7 +74,9 @@ class LockClient {
  private:
   friend class LockRanges;
 
-  struct ListedWait : LockWait, ListHook {};
+  struct ListedWait : LockWait, ListHook {
+    uint64_t serial = 0;
+  };
 
   template <typename Hook>
   using LockList = boost::intrusive::list<CachedLock, boost::intrusive::base_hook<Hook>,
@@ -81,6 +85,7 @@ class LockClient {
   Result<> handle_grant(const LockGrant& grant);
   void handle_denial(const LockDenial& denial);
   void handle_callback(const LockCallback& callback);
+  void record_obligation(const CachedLock& lock);
 
   void visit_locks(const auto& visit) const;
   [[nodiscard]] CachedLock* find_lock(LockName name) const { return locks_.find_entry(name); }
@@ -107,6 +112,9 @@ class LockClient {
   LockIndex<CachedLock> locks_;
   LockMap<WatcherList> watchers_;  // Only of the locks whose last grant listed any.
   IntrusiveList<ListedWait> waits_;
+  WaitLedger ledger_;
+  // Of the locks with a fair conflict since their last downconversion, even a withdrawn one.
+  LockMap<uint64_t> obligation_serials_;
   size_t cached_lock_limit_ = options_.max_cached_lock_count;
   size_t held_lock_count_ = 0;
   size_t idle_lock_count_ = 0;

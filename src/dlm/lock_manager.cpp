@@ -93,6 +93,10 @@ class ShardedLockManager final : public LockManager {
   [[nodiscard]] LockRanges& get_ranges() override { return client_.get_ranges(); }
 
   [[nodiscard]] std::vector<LockWait> list_waits() const override { return client_.list_waits(); }
+  [[nodiscard]] WaitLedger& get_wait_ledger() override { return client_.get_wait_ledger(); }
+  [[nodiscard]] WaitSnapshot take_wait_snapshot() const override {
+    return client_.take_wait_snapshot();
+  }
 
   [[nodiscard]] std::vector<LockName> list_held_names(size_t max_count) const override {
     std::vector<LockName> names;

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "dlm/lock_inspection.h"
 #include "dlm/lock_types.h"
+#include "dlm/wait_ledger.h"
 #include "format/view.h"
 #include "rpc/transport.h"
 #include "runtime/environment.h"
@@ -190,6 +191,10 @@ class LockManager {
   [[nodiscard]] virtual std::vector<LockWait> list_waits() const = 0;
   [[nodiscard]] virtual std::vector<LockName> list_held_names(size_t max_count) const = 0;
   [[nodiscard]] virtual LockInspection inspect_lock(LockName name) const = 0;
+  [[nodiscard]] virtual WaitLedger& get_wait_ledger() = 0;
+  // Returns the entries of that ledger, the locks that a fair request of another node awaits, and
+  // the acquisitions that await a grant.
+  [[nodiscard]] virtual WaitSnapshot take_wait_snapshot() const = 0;
 
   // Shortens save_state() and restore_state() if the state is large: releases the idle locks that
   // `is_disposable` selects, and drops retained values. Works in short steps, and may be cancelled.

@@ -104,7 +104,8 @@ Task<Result<>> Coordinator::process_changes() {
     is_copy_replaced = has_feature(member_.get_view()->active_version, kQuarantineFeature) &&
                        co_await context_.store.has_older_copy(member_.get_view()->epoch);
   }
-  const ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
+  ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
+  add_stall_victim(cluster);
   CO_TRY(co_await preempt_leaving_members(cluster));
 
   observe_links();
@@ -182,6 +183,19 @@ Task<Result<>> Coordinator::preempt_leaving_members(const ClusterHealth& cluster
   return preempt_keys(context_.loop, context_.disk, context_.key, std::move(keys));
 }
 
+void Coordinator::add_stall_victim(ClusterHealth& cluster) {
+  const View& view = *member_.get_view();
+  const bool is_disturbed = cluster.has_failure || !cluster.evictions.empty() ||
+                            !view.recoveries.empty() || requests_.is_changing_version();
+  const TimePoint now = context_.loop.get_time();
+  if (const auto verdict =
+          stall_judge_.judge_stalls(cluster.stalls, view.members.size(), is_disturbed, now)) {
+    stall_judge_.record_eviction(now);
+    cluster.evictions.emplace(verdict->victim, verdict->cause);
+    std::erase(cluster.reachable, verdict->victim);
+  }
+}
+
 void Coordinator::remove_members(View& next, const ClusterHealth& cluster) {
   for (const NodeId id : cluster.leaving) {
     remove_member(next, id);
@@ -250,7 +264,8 @@ void Coordinator::hand_over_if_departing(View& next, const ClusterHealth& cluste
   // If its links condemn this member, the members that it cannot reach are the side that stays.
   // The highest slot is the least likely to master shards.
   NodeId successor;
-  for (const NodeId id : is_evicted ? cluster.unreachable : cluster.reachable) {
+  const bool is_cut_off = is_evicted && cluster.evictions.at(own_id) == EvictionCause::kLinkFailed;
+  for (const NodeId id : is_cut_off ? cluster.unreachable : cluster.reachable) {
     successor = next.find_member(id) != nullptr ? id : successor;
   }
   const bool is_last = next.members.size() == 1 && next.recoveries.empty();

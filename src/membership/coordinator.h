@@ -45,6 +45,7 @@ class Coordinator {
   Task<Result<std::vector<ReservationKey>>> audit_keys();
   Task<Result<>> preempt_leaving_members(const ClusterHealth& cluster);
 
+  void add_stall_victim(ClusterHealth& cluster);
   void remove_members(View& next, const ClusterHealth& cluster);
   Result<NodeId> admit_candidate(View& next, const Member& candidate,
                                  const std::vector<ReservationKey>& keys);
@@ -69,6 +70,7 @@ class Coordinator {
   JoinBatch pending_joins_;
   Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
   RejoinBackoff backoff_;
+  StallJudge stall_judge_;
   SuspicionTracker suspicion_{member_.get_lag_judge()};
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.
   // Registered keys that are in no view, with the time at which each was last known to be in use.

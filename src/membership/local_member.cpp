@@ -49,6 +49,9 @@ void LocalMember::add_reports(Heartbeat& heartbeat) {
       {read_cpu_time(context_.environment), context_.volume_disk.get_transferred_size()}, now);
   if (view_ && has_feature(view_->active_version, kSlowMemberFeature)) {
     heartbeat.lag = lag;
+    if (context_.callbacks.report_stall && heartbeat.unreachable_peers.empty()) {
+      heartbeat.stall = context_.callbacks.report_stall();
+    }
   }
   stall_ = heartbeat.stall;
   lag_judge_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag}, now);

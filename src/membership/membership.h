@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "disk/block_device.h"
+#include "format/heartbeat.h"
 #include "format/superblock.h"
 #include "format/view.h"
 #include "membership/cluster_request.h"
@@ -46,6 +47,8 @@ struct MembershipCallbacks {
   // `target` lacks, and keeps it so until the next `on_view`, which also cancels the task. An error
   // refuses the change; EPERM makes that final. May be null.
   std::function<Task<Result<>>(ProtocolVersion target)> prepare_version_change;
+  // Called for each heartbeat after the first `on_view`. May be null.
+  std::function<std::optional<StallReport>()> report_stall;
 };
 
 // Long enough for the coordinator to fail, and for its successor to recover it.

@@ -28,7 +28,7 @@ class StallJudge {
   // `is_disturbed` is true during a failure, a recovery or a version change, which explain waits.
   std::optional<Verdict> judge_stalls(const Reports& reports, size_t member_count,
                                       bool is_disturbed, TimePoint now);
-  // Follows the eviction of a victim, also by an earlier coordinator.
+  // Follows the eviction of a victim.
   void record_eviction(TimePoint now) { next_eviction_time_ = now + kMinEvictionInterval; }
 
  private:

@@ -53,6 +53,18 @@ MembershipOptions Incarnation::make_membership_options() const {
 
 BlockDevice& Incarnation::get_volume_disk() const { return membership_->get_volume_disk(); }
 
+StallTracker::Activity Incarnation::get_activity() const {
+  const EventLoop& loop = dependencies_.environment.loop;
+  const View& view = *membership_->get_view();
+  if (!view.recoveries.empty() || loop.get_time() >= get_lease_expiry() ||
+      membership_->is_changing_version() || membership_->get_volume_disk().has_repeated_write() ||
+      !messenger_->get_link_failures().empty()) {
+    return StallTracker::Activity::kDisturbed;
+  }
+  return disk_.is_idle() && !loop.has_ready_tasks() ? StallTracker::Activity::kIdle
+                                                    : StallTracker::Activity::kBusy;
+}
+
 void Incarnation::create_membership() {
   membership_.emplace(
       dependencies_.environment, disk_, dependencies_.superblock, *messenger_,
@@ -61,7 +73,8 @@ void Incarnation::create_membership() {
           .recover_slot = std::bind_front(&Incarnation::recover_slot, this),
           .on_view = [this](const std::shared_ptr<const View>& view) { apply_view(view); },
           .on_fenced = [this](const Error& cause) { record_failure(cause); },
-          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this)});
+          .prepare_version_change = std::bind_front(&Incarnation::prepare_version_change, this),
+          .report_stall = [this] { return stalls_->report_stall(); }});
 }
 
 // A node that has yet to finish its join may not know the groups that the log refers to.
@@ -148,6 +161,7 @@ void Incarnation::create_upper_layers() {
   lock_options.handle_failure = handle_failure;
   reset_inspection_handler();
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
+  stalls_.emplace(dependencies_.environment.loop, *locks_, [this] { return get_activity(); });
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
   disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
   filesystem_ = ClusterFilesystem::create_instance(
@@ -250,6 +264,7 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   locks_->save_state(writer);
   writer.save_component(kFileLockSection, *file_locks_);
   filesystem_->save_state(writer);
+  stalls_->save_state(writer);
   return {};
 }
 
@@ -275,6 +290,7 @@ Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress
   disk_features_->apply_view(*view);
   filesystem_->apply_view(view);
   filesystem_->restore_state(reader);
+  stalls_->restore_state(reader);
   return reader.get_status();
 }
 

@@ -14,6 +14,7 @@
 #include "node/log_damage_detector.h"
 #include "node/node_options.h"
 #include "node/node_status.h"
+#include "node/stall_monitor.h"
 #include "rpc/messenger.h"
 #include "runtime/sync.h"
 
@@ -85,6 +86,7 @@ class Incarnation {
   [[nodiscard]] MembershipOptions make_membership_options() const;
   // Applies the redirections of the view to `disk_`.
   [[nodiscard]] BlockDevice& get_volume_disk() const;
+  [[nodiscard]] StallTracker::Activity get_activity() const;
   void create_membership();
   void apply_secrets();
   Task<> follow_secrets();
@@ -103,6 +105,7 @@ class Incarnation {
   std::unique_ptr<Messenger> messenger_;
   std::optional<Membership> membership_;
   std::unique_ptr<LockManager> locks_;
+  std::optional<StallMonitor> stalls_;
   std::unique_ptr<FileLockManager> file_locks_;
   std::optional<DiskFeatures> disk_features_;
   std::unique_ptr<ClusterFilesystem> filesystem_;

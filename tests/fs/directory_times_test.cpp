@@ -240,6 +240,19 @@ TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesLasting) {
   EXPECT_EQ(final_probes.get_count("fs.scratch_file_mispredicted"), kQueueLength);
 }
 
+TEST_P(DirectoryTimesTest, SlowDiskPathDoesNotMakeScratchFilesLasting) {
+  start_shared_directory();
+  use_scratch_file(1);
+  use_scratch_file(1);
+  const ProbeCounter probes;
+  cluster_->get_disk().set_path_latency(500ms, get_node(1).get_host());
+  for (size_t round = 0; round < 8; ++round) {
+    use_scratch_file(1);
+  }
+  EXPECT_EQ(probes.get_count("fs.directory_time_published"), 0);
+  cluster_->get_disk().set_path_latency(0s, get_node(1).get_host());
+}
+
 TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
   start_shared_directory();
   use_scratch_file(1);

@@ -1,6 +1,7 @@
 #include "fs/directory/adoption_barrier.h"
 
 #include "base/probe.h"
+#include "fs/request_waits.h"
 #include "fs/space/slot_repair.h"
 
 namespace rollfs {
@@ -39,6 +40,7 @@ Task<Result<>> AdoptionBarrier::wait_until_open() {
     }
     if (!is_open()) {
       count_probe("fs.adoption_awaited");
+      const WaitLedger::Entry wait = add_remote_wait(volume_);
       co_await sleep_for(volume_.get_loop(), interval);
     }
   }

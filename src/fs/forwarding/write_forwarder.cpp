@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "fs/forwarding/file_server.h"
 #include "fs/policy/hint.h"
+#include "fs/request_waits.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
 
@@ -216,6 +217,10 @@ Task<std::optional<WriteReply>> WriteForwarder::exchange_messages(NodeId server,
   pending.server = server;
   pending.file = request.file;
   const ScopeExit finish([&] { pending_requests_.erase(request.id); });
+  std::optional<WaitLedger::Entry> wait;
+  if (server.slot != volume_.slot) {
+    wait.emplace(add_remote_wait(volume_, kForwardedWriteType, request.file));
+  }
   transport_.send(server, Channel::kWrite,
                   encode_forwarding_message(volume_.view->active_version, request));
   // An evicted server can still commit until it is fenced, so its receipts are final only later.

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/request_waits.h"
 
 namespace rollfs {
 namespace {
@@ -203,6 +204,7 @@ void WriteServer::close_receipt_file() {
 Task<> WriteServer::serve_file(InodeId id) {
   Batch& queue = queues_.at(id);
   while (!queue.empty()) {
+    const WaitLedger::Entry obligation = add_obligation(volume_, kForwardedWriteType, id);
     Result<LockedInode> inode = co_await services_.inodes.lock(id, LockMode::kExclusive);
     Batch batch = std::exchange(queue, {});
     for (const PendingWrite& write : batch) {

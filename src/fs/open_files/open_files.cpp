@@ -1,6 +1,7 @@
 #include "fs/open_files/open_files.h"
 
 #include "base/log.h"
+#include "fs/request_waits.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -163,6 +164,7 @@ Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
 }
 
 Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId file) {
+  const WaitLedger::Entry obligation = add_obligation(volume_, kWatcherRequestType, file);
   WatcherReply reply = WatcherReply::kOpen;
   if (!is_open(file)) {
     reply = WatcherReply::kNotOpen;

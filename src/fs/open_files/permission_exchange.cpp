@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "dlm/lock_table.h"
+#include "fs/request_waits.h"
 
 namespace rollfs {
 
@@ -92,6 +93,7 @@ void PermissionExchange::accept_update(NodeId sender, uint64_t request_id,
 Task<> PermissionExchange::answer_update(NodeId sender, uint64_t request_id,
                                          PermissionUpdate update) {
   if (const InodeId id = update.attributes.id; references_.find(id.number) == id) {
+    const WaitLedger::Entry obligation = add_obligation(volume_, kWatcherRequestType, id);
     co_await volume_.kernel_cache.update_permissions(update.attributes, update.version);
   }
   unanswered_request_ids_.erase(request_id);

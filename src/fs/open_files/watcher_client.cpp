@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/request_waits.h"
 
 namespace rollfs {
 namespace {
@@ -10,6 +11,20 @@ namespace {
 // upgrade, of this node, gives up waiting for the call.
 constexpr Duration kMinResendInterval = 60ms;
 constexpr Duration kMaxResendInterval = 250ms;
+
+InodeId get_file(const OpenFileMessageBody& request) {
+  return std::visit(
+      [](const auto& body) {
+        if constexpr (requires { body.file; }) {
+          return body.file;
+        } else if constexpr (requires { body.attributes; }) {
+          return body.attributes.id;
+        } else {
+          return InodeId();
+        }
+      },
+      request);
+}
 
 }  // namespace
 
@@ -33,6 +48,7 @@ Task<WatcherClient::RequestResult> WatcherClient::run_request(OpenFileMessageBod
   const uint64_t id = volume_.environment.random.generate_integer();
   PendingRequest& pending = pending_requests_[id];
   const ScopeExit finish_request([&] { pending_requests_.erase(id); });
+  const WaitLedger::Entry wait = add_remote_wait(volume_, kWatcherRequestType, get_file(request));
   std::ranges::sort(skipped_nodes);
   std::ranges::copy_if(*watchers, std::back_inserter(pending.awaited_nodes), [&](NodeId node) {
     return !std::ranges::binary_search(skipped_nodes, node);

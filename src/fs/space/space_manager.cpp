@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/request_waits.h"
 #include "fs/space/slot_repair.h"
 #include "fs/space/withheld_blocks.h"
 #include "runtime/cancellation.h"
@@ -428,6 +429,7 @@ Task<Result<LockGuard>> SpaceManager::refill(UnitKind kind, uint64_t count,
     if (guard || guard.error().code != ENOSPC) {
       co_return guard;
     }
+    const WaitLedger::Entry wait = add_remote_wait(volume_);
     if (priority >= SpacePriority::kRemoval && volume_.get_loop().get_time() < borrow_deadline) {
       const int64_t free_count = CO_TRY(co_await read_free_block_count());
       if (std::cmp_greater_equal(
