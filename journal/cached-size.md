@@ -32,11 +32,29 @@ before any mount ran. It missed the following, because the model lacked those ca
 - That scenario then got `SIGBUS` or `EIO` in about half of 20 runs, and hung in one. A truncation had overtaken a `statx`, and
   the READ for which both waited was refused. It is now served until that truncation returns. The hang was not traced.
 
+- That order of a write was a wrong guess too. Linux 7.3 drops the written pages both before the extension (`fuse_direct_io`) and after it. The daemon
+  took a writer that slept on a page for one that had extended the size, lowered the size and served the page. The extension then exposed the zeros
+  at its end until the next change: 0.3 to 1.2% of the `sendfile` calls beside truncations and appends, and now 0 of 6,900. Such an
+  extension is now *suspended* until the next READ is answered. The model has all three orders.
+- We assumed that one `statx` per file suffices. A resumed extension can overtake one that waits for a page, so a second now runs beside it.
+  That exposed two deadlocks: the writer's next WRITE, and a truncation, waited for the pin of a `statx` whose READ waited for them.
+
+## Threads that outlive their daemon or worker
+
+| Option | Verdict |
+|---|---|
+| After a crash, assume a caller with size 0 for every open file | Rejected. A write that waits for a page would make its READ fail |
+| A flag in `RecordedInode` | Rejected. It lacks the size, and the 64 bytes have no room for one |
+| A `RecordedEntry` before each reply that sets the size of a known inode | Chosen. A scratch file needs none |
+
+The thread of a killed worker has a pending `SIGKILL` until it leaves its call, which also tells it from a later thread with its identifier.
+The first `open` for reading waits for the replies that `ReplyTracker` already follows, if one may have changed the size.
+
 ## What remains
 
-- With three nodes that each truncate, append and copy, 0.3 to 1.2% of the `sendfile` calls returned zeros in place of records;
-  release 1.2.1 gave 0.1 to 0.6% in one run. The cause is not traced. `filemap_splice_read` reads the size after it has taken the page.
-- A crash of the daemon or the worker forgets the pending callers, which can then zero newer records. A flag in the recovery
-  memory would close the first case. A `stat` that changes the size of a file just before its first `open` is not followed either.
-- If the overtaken `statx` is still running after that truncation has returned, a READ can fail after 1 s on a healthy node.
-  `extension_fails_page_read.py` shows that in 2 of 55 runs. Delaying the flush of a recall until the reply pins end did not help.
+- A `sendfile` that is preempted between taking the last page and reading the size can return zeros ([limits](../docs/limits.md#data)).
+- A READ with data that a caller would zero fails after 1 s if that caller waits for its page. After an extending truncation, the kernel's stack shows
+  whether the `statx` has zeroed already, and the truncation either waits for it or queues behind it on the page. But `__filemap_get_folio` starts over
+  if the page was dropped meanwhile, so the `statx` can outlast the truncation: `extension_fails_page_read.py` stalled so in 1 of 5 runs of 15 s on a loaded machine.
+  Serving that READ would lose a store beyond the old end. Serving it before the truncation, under a size that cannot be lowered then, would give `sendfile` zeros.
+- The first `open` after a crash does not know the threads whose `stat` the old daemon has answered.

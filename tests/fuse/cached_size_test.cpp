@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <memory>
 #include <random>
 #include <set>
 #include <utility>
@@ -15,8 +16,9 @@ namespace {
 
 using enum CachedSize::LockedRequest;
 
-// The kernel's side follows fs/fuse of Linux 6.12. The daemon's side takes no pin, as after a loss
-// of its locks, so other nodes change the file at any time.
+// The kernel's side follows fs/fuse. A write drops its page before its extension, after it or
+// never, as different releases do. The daemon's side takes no pin, as after a loss of its locks, so
+// other nodes change the file at any time.
 class KernelModel {
  public:
   explicit KernelModel(uint64_t seed) : random_(seed) { state_.set_descriptors(true, true); }
@@ -52,8 +54,7 @@ class KernelModel {
     uint64_t size = 0;
     uint64_t version = 0;
     bool is_zeroing = false;
-    bool is_refetch = false;
-    bool is_superseded = false;  // A truncation has overtaken the refetch, and a pin protects both.
+    uint64_t refetch_id = 0;
   };
 
   void run_threads(uint64_t action_count) {
@@ -82,9 +83,18 @@ class KernelModel {
     ASSERT_TRUE(bounds.contains(kernel_size_))
         << kernel_size_ << " is outside [" << bounds.min << ", " << bounds.max << "]";
     for (const Thread& thread : threads_) {
-      ASSERT_TRUE(!thread.is_zeroing || thread.is_superseded ||
+      ASSERT_TRUE(!thread.is_zeroing || is_zeroing_harmless(thread) ||
                   state_.may_zero_data(thread.size + 1));
     }
+  }
+
+  // No store may go beyond the refetched size before the truncation that extends it has returned.
+  [[nodiscard]] bool is_zeroing_harmless(const Thread& thread) const {
+    return thread.refetch_id != 0 && state_.has_unfinished_call() && last_request_ == kUnstable;
+  }
+
+  void receive_locked_request(CachedSize::LockedRequest kind) {
+    state_.begin_locked_request(last_request_ = kind);
   }
 
   Thread& add_thread() {
@@ -156,15 +166,33 @@ class KernelModel {
       EXPECT_TRUE(thread.size > kMaxFileSize || state_.get_append_offsets().contains(thread.size));
     }});
     for (uint64_t part_count = 1 + (random_() % 2); part_count > 0; --part_count) {
-      thread.actions.push_back({[&] { state_.begin_locked_request(kWrite); }});
+      thread.actions.push_back({[&] { receive_locked_request(kWrite); }});
       thread.actions.push_back({[&] { answer_append(thread); }, [&] { return has_lease_; }});
+    }
+    const uint64_t order = random_() % 3;
+    if (order == 0) {
+      add_page_drop(thread);
     }
     thread.actions.push_back({[&] {  // fuse_write_update_attr()
       ++version_;
       kernel_size_ =
           thread.size > kMaxFileSize ? kernel_size_ : std::max(kernel_size_, thread.size);
     }});
+    if (order == 1) {
+      add_page_drop(thread);
+    }
     add_unlock(thread, is_inode_locked_);
+  }
+
+  // invalidate_inode_pages2_range(), in which /proc shows the thread.
+  void add_page_drop(Thread& thread) {
+    const auto try_lock_page = [&] {
+      if (is_page_locked_ && state_.is_running(SizeStep::kPassLock)) {
+        state_.suspend_extension();
+      }
+      return !is_page_locked_;
+    };
+    thread.actions.push_back({[] {}, try_lock_page});
   }
 
   void answer_append(Thread& thread) {
@@ -186,12 +214,9 @@ class KernelModel {
     add_lock(thread, is_inode_locked_);
     thread.actions.push_back({[=, this] { is_unstable_ = is_truncation; }});
     thread.actions.push_back(
-        {[=, this] { state_.begin_locked_request(is_truncation ? kUnstable : kOther); }});
+        {[=, this] { receive_locked_request(is_truncation ? kUnstable : kOther); }});
     const auto answer = [&, is_truncation] {
       thread.size = real_size_ = is_truncation ? random_() % 20 : real_size_;
-      for (Thread& other : threads_) {
-        other.is_superseded |= is_truncation && other.is_refetch;
-      }
       state_.record_forced_reply(thread.size);
       state_.end_locked_request();
     };
@@ -230,8 +255,7 @@ class KernelModel {
     const auto answer = [&, is_refetch] {
       thread.size = real_size_;
       if (is_refetch && state_.accepts_refetch_reply()) {
-        thread.is_refetch = true;
-        state_.record_refetch_reply(thread.size);
+        state_.record_refetch_reply(thread.size, thread.refetch_id = ++refetch_count_);
       } else if (!state_.is_exact(thread.size)) {
         ++version_;
       }
@@ -246,10 +270,23 @@ class KernelModel {
     add_zeroing(thread);
   }
 
+  void add_refetch(Thread& step) {
+    const auto has_returned = std::make_shared<bool>(false);
+    Thread& caller = add_thread();
+    add_stat(caller, /*is_refetch=*/true);
+    caller.actions.push_back({[&, has_returned] {
+      state_.finish_refetch_call(caller.refetch_id);
+      *has_returned = true;
+    }});
+    step.actions.push_back(
+        {[&, has_returned] { version_ += *has_returned ? 0 : 1; },
+         [&, has_returned] { return *has_returned || state_.is_refetch_overtaken(); }});
+  }
+
   // lseek(SEEK_END), whose reply ReplySizeGuard::lower_under_lock() delays.
   void add_size_query(Thread& thread) {
     add_lock(thread, is_inode_locked_);
-    thread.actions.push_back({[&] { state_.begin_locked_request(kOther); }});
+    thread.actions.push_back({[&] { receive_locked_request(kOther); }});
     const auto is_lowered = [&] {
       state_.lower_to(real_size_);
       state_.allow_refetch();
@@ -276,7 +313,11 @@ class KernelModel {
       }
       return std::exchange(must_fail_read_, false);
     };
-    thread.actions.push_back({[&] { is_page_locked_ = false; }, can_answer});
+    const auto answer = [&] {
+      is_page_locked_ = false;
+      state_.resume_extension();
+    };
+    thread.actions.push_back({answer, can_answer});
   }
 
   void add_remote_change(Thread& thread) {
@@ -343,7 +384,7 @@ class KernelModel {
         add_unlock(thread, is_locked);
         break;
       case SizeStep::kRefetch:
-        add_stat(thread, /*is_refetch=*/true);
+        add_refetch(thread);
         break;
       case SizeStep::kForce:
         add_force_timeout(add_thread());
@@ -365,6 +406,8 @@ class KernelModel {
   CachedSize state_{kInitialSize};
   uint64_t real_size_ = kInitialSize;
   uint64_t creation_count_ = 0;
+  uint64_t refetch_count_ = 0;
+  CachedSize::LockedRequest last_request_ = kOther;
   bool has_lease_ = true;
   bool must_fail_read_ = false;
 

@@ -49,15 +49,14 @@ void CachedSize::begin_locked_request(LockedRequest kind) {
 void CachedSize::end_locked_request() {
   locked_request_count_ -= std::min(locked_request_count_, 1U);
   is_unstable_ = allows_refetch_ = false;
+  resume_extension();
   append_offsets_ = get_next_append_offsets();
 }
 
 void CachedSize::record_extension(uint64_t size) {
   extension_ = {std::max(extension_.min, size), std::max(extension_.max, size)};
   later_extension_ = std::max(later_extension_, size);
-  if (refetched_ && refetched_->size < size) {
-    refetched_->may_be_overtaken = true;
-  }
+  is_refetch_overtaken_ |= refetched_ && refetched_->size < size;
   if (created_ && created_->size < size) {
     overtake_callers(size);
     target_ = std::max(target_, std::min(size, limit_.value_or(size)));
@@ -67,6 +66,22 @@ void CachedSize::record_extension(uint64_t size) {
 void CachedSize::merge_extension() {
   extension_.min = 0;
   finish_extension();
+}
+
+void CachedSize::suspend_extension() {
+  if (const uint64_t size = extension_.max; limit_ && size > *limit_) {
+    merge_extension();
+    suspended_extension_ = std::max(suspended_extension_, size);
+    allows_refetch_ |= !is_locked();
+  }
+}
+
+void CachedSize::resume_extension() {
+  if (const uint64_t size = is_locked() ? 0 : std::exchange(suspended_extension_, 0)) {
+    lower_to(std::max(target_, get_bounds().max));
+    extension_.max = std::max(extension_.max, size);
+    is_refetch_overtaken_ |= refetched_.has_value();
+  }
 }
 
 CachedSize::Caller CachedSize::make_caller(uint64_t size) {
@@ -89,11 +104,11 @@ void CachedSize::overtake_callers(uint64_t size) {
 
 void CachedSize::record_forced_reply(uint64_t size) {
   if (is_unstable_ && refetched_) {
-    const uint64_t refetched_size = refetched_->size;
     finish_refetch_reply();
-    superseded_size_ = refetched_size;
+    is_refetch_overtaken_ = true;
   }
   forced_ = make_caller(size);
+  forced_->is_truncation = is_unstable_;
   if (may_creation_undo(size)) {
     forced_->may_be_overtaken = true;
     reset_goals(size);
@@ -106,13 +121,15 @@ void CachedSize::record_create_reply(uint64_t size) {
   widen_append_offsets();
 }
 
-void CachedSize::record_refetch_reply(uint64_t size) {
+void CachedSize::record_refetch_reply(uint64_t size, uint64_t call_id) {
   refetched_ = make_caller(size);
+  zeroed_offsets_[call_id] = size;
   is_refetch_valid_ = true;
   widen_append_offsets();
 }
 
 void CachedSize::record_unguarded_size(uint64_t size) {
+  has_unguarded_caller_ |= !is_open() && !is_exact(size);
   overtake_callers(size);
   settle_size(size);
   widen_append_offsets();
@@ -127,6 +144,7 @@ void CachedSize::settle_size(uint64_t size) {
 }
 
 void CachedSize::finish_extension() {
+  resume_extension();
   if (extension_.max > 0) {
     settled_ = {std::max(settled_.min, extension_.min), std::max(settled_.max, extension_.max)};
     extension_ = {0, 0};
@@ -153,7 +171,6 @@ void CachedSize::finish_creation() {
 }
 
 void CachedSize::finish_refetch_reply() {
-  superseded_size_.reset();
   if (const std::optional<Caller> caller = std::exchange(refetched_, {})) {
     settle_size(caller->size);
   }
@@ -175,10 +192,11 @@ bool CachedSize::needs_inflation() const {
   return is_inflation_required_ && settled_.min <= kMaxFileSize;
 }
 
-// No second refetch could undo an extension while the first waits for a page.
+// The holder of the lock can be waiting for the pin of an earlier refetch.
 bool CachedSize::can_refetch() const {
   return !is_unstable_ && extension_.max <= limit_.value_or(0) &&
-         (forced_ ? forced_->may_be_overtaken : allows_refetch_ || !can_force_);
+         (forced_ ? forced_->may_be_overtaken
+                  : allows_refetch_ || !can_force_ || !zeroed_offsets_.empty());
 }
 
 // A caller stores its size before it waits for the pages, whose READs can be waiting for the goal.
@@ -206,8 +224,9 @@ bool CachedSize::needs_step(SizeStep step) const {
       return limit_ && can_force_ && !forced_ &&
              (!allows_refetch_ || refetch_count_ >= kRefetchCountBeforeForcing);
     case SizeStep::kObserve:
-      return (can_caller_reach_goal() || (limit_ && may_extend_beyond(*limit_))) && is_open() &&
-             !is_unreachable_ && !is_running(SizeStep::kStore);
+      return (can_caller_reach_goal() || (limit_ && (may_extend_beyond(*limit_) ||
+                                                     (is_unstable_ && settled_.min <= *limit_)))) &&
+             is_open() && !is_unreachable_ && !is_running(SizeStep::kStore);
     case SizeStep::kUnblockCaller:
       return is_blocked_by_caller();
   }
@@ -215,6 +234,9 @@ bool CachedSize::needs_step(SizeStep step) const {
 }
 
 std::optional<SizeStep> CachedSize::begin_step() {
+  if (is_locked()) {  // A WRITE, which can be waiting for the lowering.
+    suspend_extension();
+  }
   remove_reached_goals();
   size_t index = 0;
   while (index < kStepCount &&
@@ -247,6 +269,7 @@ std::optional<SizeStep> CachedSize::begin_step() {
       break;
     case SizeStep::kRefetch:
       is_refetch_valid_ = true;
+      is_refetch_overtaken_ = false;
       break;
     case SizeStep::kObserve:
       is_observation_valid_ = true;
@@ -290,7 +313,7 @@ void CachedSize::end_step(SizeStep step, std::optional<uint64_t> size) {
       }
       break;
     case SizeStep::kRefetch: {
-      const bool is_valid = is_refetch_valid_;
+      const bool is_valid = is_refetch_valid_ && !is_refetch_overtaken_;
       finish_refetch_reply();
       observe_size(is_valid);
       refetch_count_ += limit_ ? 1 : 0;
@@ -329,9 +352,13 @@ uint64_t CachedSize::get_final_min_size() const {
   return size;
 }
 
+bool CachedSize::may_refetch_zero_data(uint64_t end) const {
+  return std::ranges::any_of(zeroed_offsets_, [end](auto entry) { return entry.second < end; });
+}
+
 bool CachedSize::may_zero_data(uint64_t end) const {
-  // Until that truncation returns, the pinned file has only zeros beyond the refetched size.
-  if (superseded_size_ && *superseded_size_ < end && !forced_) {
+  // Until a truncation returns, the pinned file has only zeros beyond a refetched size.
+  if (!is_unstable_ && !(forced_ && forced_->is_truncation) && may_refetch_zero_data(end)) {
     return true;
   }
   return std::ranges::any_of(list_callers(), [end](const std::optional<Caller>* caller) {
@@ -345,11 +372,11 @@ SizeBounds CachedSize::get_next_append_offsets() const {
     return {min_size, forced_->size};
   }
   if (!is_inflated()) {
-    return {min_size, get_bounds().max};
+    return {min_size, std::max(get_bounds().max, suspended_extension_)};
   }
   // The inflation hides which of the other sizes the kernel can have had.
   SizeBounds offsets = append_offsets_;
-  for (const uint64_t size : {min_size, extension_.max, stored_.max}) {
+  for (const uint64_t size : {min_size, extension_.max, suspended_extension_, stored_.max}) {
     if (size >= min_size && size <= kMaxFileSize) {
       offsets.include(size);
     }
@@ -375,8 +402,8 @@ bool CachedSize::may_caller_wait_for_pages(SizeStep step) const {
 }
 
 bool CachedSize::is_waiting_for_caller() const {
-  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) || refetched_ ||
-         superseded_size_;
+  return is_running(SizeStep::kPassLock) || is_running(SizeStep::kPassParentLock) ||
+         !zeroed_offsets_.empty();
 }
 
 bool CachedSize::accepts_refetch_reply() const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bitset>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 
 #include "format/file_types.h"
@@ -40,7 +41,8 @@ enum class SizeStep : uint8_t {
 //   WRITE, FALLOCATE or copy      The release of the kernel's lock on the inode
 //   SETATTR or LINK (*forced*)    The same
 //   CREATE                        The release of that lock on the directory
-//   GETATTR of the worker         The return of its call
+//   GETATTR of the worker         The return of its call, or the exit of its thread
+//   Any reply before the open     ReplyTracker
 //
 // The kernel is made to discard any other reply unless is_exact() holds for its size. No STORE
 // exceeds the size of a pending caller. This class makes no system call. See
@@ -86,18 +88,27 @@ class CachedSize {
   void record_failed_write() { extension_.min = 0; }
   // The call has extended the size by now, unless a later WRITE of it extends that further.
   void merge_extension();
+  // The call waits for a reply, before or after its extension. Lets a lowering precede it.
+  void suspend_extension();
+  // Call it when that wait may have ended.
+  void resume_extension();
   // These three require can_send_size(), and the real size. Only one CREATE may be pending.
   void record_forced_reply(uint64_t size);
   void record_create_reply(uint64_t size);
-  void record_refetch_reply(uint64_t size);
+  void record_refetch_reply(uint64_t size, uint64_t call_id);
   // The kernel may store `size` at any time until the next invalidation or change of the size.
   void record_unguarded_size(uint64_t size);
   // Proofs other than the steps.
   void finish_locked_call();
-  // The caller of the last locked request has run since the reply, but may wait for a page.
+  void finish_unguarded_callers() { has_unguarded_caller_ = false; }
+  // The caller of the last locked request has run since the reply, and waits for no page.
   void record_caller_progress() { forced_ ? finish_locked_call() : merge_extension(); }
   void finish_creation();
+  // The kernel has stored or discarded the last refetched size.
   void finish_refetch_reply();
+  // The thread of a refetch has zeroed the pages, and only waits to drop the others.
+  void record_refetch_zeroing(uint64_t call_id) { zeroed_offsets_[call_id] = UINT64_MAX; }
+  void finish_refetch_call(uint64_t call_id) { zeroed_offsets_.erase(call_id); }
 
   // Call it after each goal and event, until it returns nothing.
   std::optional<SizeStep> begin_step();
@@ -118,6 +129,10 @@ class CachedSize {
   [[nodiscard]] bool may_extend_beyond(uint64_t size) const {
     return extension_.max > size && !is_locked();
   }
+  [[nodiscard]] bool has_extension() const {
+    return extension_.max > 0 || has_suspended_extension();
+  }
+  [[nodiscard]] bool has_suspended_extension() const { return suspended_extension_ > 0; }
   // Returns the sizes that the holder of the lock can have read, apart from inflated ones.
   [[nodiscard]] SizeBounds get_append_offsets() const { return append_offsets_; }
   [[nodiscard]] bool has_outdated_append_offsets() const;
@@ -134,11 +149,16 @@ class CachedSize {
   [[nodiscard]] bool may_creation_undo(uint64_t size) const {
     return created_ && created_->size != size;
   }
+  // True if kRefetch should make the kernel discard its reply, and end before its call.
+  [[nodiscard]] bool is_refetch_overtaken() const { return is_refetch_overtaken_; }
   [[nodiscard]] bool has_pending_caller() const {
-    return forced_ || created_ || refetched_ || superseded_size_;
+    return forced_ || created_ || refetched_ || !zeroed_offsets_.empty();
   }
+  // True if the caller of a GETATTR or LOOKUP may have resized the file while it was closed.
+  [[nodiscard]] bool has_unguarded_caller() const { return has_unguarded_caller_; }
   // False if the caller for which `step` waits has finished once it has stored its reply.
   [[nodiscard]] bool may_caller_wait_for_pages(SizeStep step) const;
+  [[nodiscard]] bool may_refetch_zero_data(uint64_t end) const;
   // True if a running step can be waiting for a page READ.
   [[nodiscard]] bool is_waiting_for_caller() const;
   [[nodiscard]] bool can_send_size() const { return !is_running(SizeStep::kStore); }
@@ -162,6 +182,7 @@ class CachedSize {
   struct Caller {
     uint64_t size = 0;
     bool may_resize = false;
+    bool is_truncation = false;
     bool may_be_overtaken = false;  // Another change can follow its own.
   };
 
@@ -189,11 +210,12 @@ class CachedSize {
   std::optional<Caller> forced_;
   std::optional<Caller> created_;
   std::optional<Caller> refetched_;
-  // The size of a refetch that a truncation has overtaken. Its caller can only zero pages.
-  std::optional<uint64_t> superseded_size_;
+  // The offset from which the thread of each unfinished refetch may yet zero the pages.
+  boost::container::flat_map<uint64_t, uint64_t> zeroed_offsets_;
   // For these two, `max` is the size that is set, and `min` what is certain to remain of it.
   SizeBounds extension_{0, 0};
   SizeBounds stored_{0, 0};
+  uint64_t suspended_extension_ = 0;
 
   uint64_t target_ = 0;
   std::optional<uint64_t> limit_;
@@ -210,6 +232,8 @@ class CachedSize {
   bool has_writer_ = false;
   bool is_unstable_ = false;
   bool has_unfinished_call_ = false;  // It may still hold the lock.
+  bool has_unguarded_caller_ = false;
+  bool is_refetch_overtaken_ = false;
   bool is_inflation_required_ = false;
   bool needs_lock_pass_ = false;
   bool needs_parent_pass_ = false;

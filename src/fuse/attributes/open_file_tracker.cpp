@@ -202,6 +202,22 @@ Task<Result<>> OpenFileTracker::wait_in_request(KernelInodeId inode,
   co_return {};
 }
 
+bool OpenFileTracker::has_unguarded_caller(const Request& request) {
+  return request.opened_inode != 0 && (get_open_flags(request) & O_ACCMODE) != O_WRONLY &&
+         sizes_.get_state(request.opened_inode).has_unguarded_caller();
+}
+
+// The open makes the kernel discard their replies, but one that has stored its size has yet to zero
+// the pages. It waits for no page before the first reader.
+Task<> OpenFileTracker::wait_for_unguarded_callers(KernelInodeId inode, ReplyTracker& replies) {
+  std::vector<TrackedReply> reports = replies.list_replies(inode);
+  std::erase_if(reports, [](const TrackedReply& reply) {
+    return reply.opcode != FUSE_GETATTR && reply.opcode != FUSE_LOOKUP;
+  });
+  co_await replies.wait_until_processed(std::move(reports));
+  sizes_.change_state(inode, &CachedSize::finish_unguarded_callers);
+}
+
 bool OpenFileTracker::may_load_mapped_library(const Request& request) const {
   const KernelInodeId inode = request.header.nodeid;
   return request.header.opcode == FUSE_OPEN && services_.pages.has_pages(inode) &&
@@ -217,7 +233,8 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
       return true;
     }
   }
-  if (must_wait_for_copy(request) || may_load_mapped_library(request)) {
+  if (has_unguarded_caller(request) || must_wait_for_copy(request) ||
+      may_load_mapped_library(request)) {
     return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
@@ -225,7 +242,10 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
 }
 
 // The change has taken effect, so a failure to read the size must not fail the request.
-Task<> OpenFileTracker::complete_request(Request& request, Reply& reply) {
+Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, ReplyTracker& replies) {
+  if (has_unguarded_caller(request)) {
+    co_await wait_for_unguarded_callers(request.opened_inode, replies);
+  }
   if (must_wait_for_copy(request)) {
     co_await wait_for_copy(request);
   }
@@ -358,6 +378,7 @@ void OpenFileTracker::inherit_files() {
 }
 
 void OpenFileTracker::recover_files() {
+  sizes_.recover_callers();
   inherit_files();
   inflater_.recover_files();
 }

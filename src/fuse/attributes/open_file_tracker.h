@@ -5,6 +5,7 @@
 #include "fuse/attributes/size_inflater.h"
 #include "fuse/caller/caller_intent.h"
 #include "fuse/mapping/program_guard.h"
+#include "fuse/names/reply_tracker.h"
 
 namespace rollfs {
 
@@ -31,7 +32,7 @@ class OpenFileTracker {
   [[nodiscard]] bool needs_preparation(Request& request);
   Task<Result<>> prepare_request(Request& request);
   [[nodiscard]] bool needs_completion(Request& request, const Reply& reply, bool is_abandoned);
-  Task<> complete_request(Request& request, Reply& reply);
+  Task<> complete_request(Request& request, Reply& reply, ReplyTracker& replies);
   // Follows a request that has failed with kErrorNotAtEnd. After a success it is executed again.
   Task<Result<>> resolve_append_mode(Request& request);
   // Call it in the step that sends `reply`, after KernelInode::open_count includes its descriptor.
@@ -65,6 +66,8 @@ class OpenFileTracker {
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);
+  [[nodiscard]] bool has_unguarded_caller(const Request& request);
+  Task<> wait_for_unguarded_callers(KernelInodeId inode, ReplyTracker& replies);
   [[nodiscard]] bool may_load_mapped_library(const Request& request) const;
   void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);

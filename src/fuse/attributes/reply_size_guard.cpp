@@ -206,11 +206,14 @@ bool ReplySizeGuard::has_later_read(const Request& request) const {
 
 // A sendfile() that has the last page and waits for the next one reads the size only afterward
 // (filemap_get_pages()), and would return zeros if that has grown. Only the readahead under an
-// inflated size locks pages beyond the end.
+// inflated size locks pages beyond the end for long. A write that waits for such a page does not
+// drop the last one before it extends the size.
 bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Reply& reply) const {
   const uint64_t size = get_total_size(reply.data);
   const uint64_t page_size = ::getpagesize();
-  return size % page_size != 0 && inflated_inodes_.contains(request.header.nodeid) &&
+  return size % page_size != 0 &&
+         (inflated_inodes_.contains(request.header.nodeid) ||
+          sizes_.get_state(request.header.nodeid).has_suspended_extension()) &&
          (request.get_argument<fuse_read_in>().size > round_up(size, page_size) ||
           has_later_read(request));
 }
@@ -228,6 +231,7 @@ Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Rep
     if (!co_await sizes_.wait_for_state(
             inode, [end](const CachedSize& state) { return !state.may_zero_data(end); },
             loop_.get_time() + kBlockedHolderTimeout)) {
+      count_probe("fuse.page_read_failed_for_caller");
       co_return make_error(EIO, "a caller would zero the data below offset {}", end);
     }
     co_return false;
@@ -323,11 +327,16 @@ bool ReplySizeGuard::can_set_size(const Request& request, const Reply& reply) {
     return false;
   }
   if (request.has_size_pin) {
-    return must_change_size(request) || state.get_bounds().min >= size;
+    // The caller of an exact size waits for no page, and would return before a refetch.
+    return must_change_size(request) ||
+           (state.get_bounds().min >= size &&
+            (!request.is_truncation() || !state.may_refetch_zero_data(size) ||
+             state.get_bounds().min > size));
   }
   return !writable_pages_.must_delay_open(request) && request.header.opcode != FUSE_GETATTR &&
          !state.may_creation_undo(size) &&
-         (!state.has_reader() || (state.is_exact(size) && !must_change_size(request)));
+         (!state.has_reader() || (state.is_exact(size) && !must_change_size(request) &&
+                                  !(request.is_truncation() && state.may_refetch_zero_data(size))));
 }
 
 Task<> ReplySizeGuard::prepare_setting(Request& request, Reply& reply,
@@ -351,6 +360,9 @@ Task<> ReplySizeGuard::prepare_setting(Request& request, Reply& reply,
       co_await sizes_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
     } else if (classify_reply(request, reply) == SizeUse::kSets) {
       co_await sizes_.raise_size(inode, get_real_size(reply, inode));
+      if (request.is_truncation()) {
+        co_await sizes_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
+      }
     }
     co_await sizes_.wait_for_state(
         inode, [](const CachedSize& state) { return !state.is_running(SizeStep::kStore); },
@@ -429,6 +441,9 @@ void ReplySizeGuard::correct_reply(const Request& request, Reply& reply, KernelI
     sizes_.add_inode(inode, attributes->size);
     return;
   }
+  if (sets_size) {
+    sizes_.publish_caller(request, inode, attributes->size);
+  }
   const CachedSize& state = sizes_.get_state(inode);
   reply.has_outdated_size |=
       !sets_size && state.is_open() && !state.is_unreachable() && !state.is_exact(attributes->size);
@@ -459,16 +474,7 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
       });
       break;
     case SizeUse::kSets:
-      if (request.is_truncation()) {
-        sizes_.record_truncation(inode);
-      }
-      if (opcode == FUSE_CREATE) {
-        sizes_.record_create_reply(request, inode, size);
-      } else if (opcode == FUSE_GETATTR) {
-        sizes_.change_state(inode, [size](CachedSize& state) { state.record_refetch_reply(size); });
-      } else {
-        sizes_.change_state(inode, [size](CachedSize& state) { state.record_forced_reply(size); });
-      }
+      sizes_.record_caller(request, inode, size);
       break;
     case SizeUse::kExtends:
       record_extension(request, reply);

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/probe.h"
+#include "fuse/caller/fatal_signal.h"
 #include "fuse/caller/thread_sampling.h"
 
 namespace rollfs {
@@ -18,6 +19,27 @@ constexpr Duration kBlockedCallerTimeout = 1s;
 
 std::optional<uint64_t> get_cached_size(const WorkerResult& result) {
   return result.error_code == 0 ? std::optional(result.cached.size) : std::nullopt;
+}
+
+// See EntryKind::kSizeCaller.
+uint64_t make_caller_key(uint64_t opcode, KernelInodeId parent, uint32_t thread_id) {
+  if (opcode != FUSE_CREATE && opcode != FUSE_GETATTR) {
+    return 0;
+  }
+  return (opcode << 32U) | (opcode == FUSE_CREATE ? parent : thread_id);
+}
+
+// fuse_change_attributes() calls that function after truncate_pagecache().
+bool has_zeroed_pages(uint32_t thread_id) {
+  return read_thread_file(thread_id, "stack").find(" invalidate_inode_pages2") != std::string::npos;
+}
+
+// Depending on the kernel, a write does that before or after it extends the size.
+bool may_be_dropping_pages(uint32_t thread_id) {
+  const std::string function = read_thread_file(thread_id, "wchan");
+  const auto is_part = [&](const char* part) { return function.find(part) != std::string::npos; };
+  return function.empty() || function == "0" ||
+         std::ranges::any_of(std::array{"folio", "page"}, is_part);
 }
 
 Task<> invalidate_and_notify(PageInvalidator& pages, KernelInodeId inode, WaitQueue& finished) {
@@ -56,7 +78,12 @@ void SizeUpdater::add_inode(KernelInodeId inode, uint64_t size) {
 }
 
 void SizeUpdater::erase_inode(KernelInodeId inode) {
-  files_.erase(inode);
+  if (const auto found = files_.find(inode); found != files_.end()) {
+    if (found->second.has_published_caller) {
+      services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
+    }
+    files_.erase(found);
+  }
   notify_waiters(inode);
 }
 
@@ -103,20 +130,69 @@ void SizeUpdater::end_request(const Request& request) {
       get_lock_history(inode).next_append_offset.reset();
     }
     change_state(inode, &CachedSize::end_locked_request);
+  } else if (request.is_page_read()) {
+    change_state(request.header.nodeid, &CachedSize::resume_extension);
   }
 }
 
-void SizeUpdater::record_create_reply(const Request& request, KernelInodeId inode, uint64_t size) {
-  if (const KernelInodeId previous =
-          std::exchange(files_[request.header.nodeid].last_created_inode, inode);
-      files_.contains(previous)) {
-    record_parent_lock(previous, request.header.nodeid);
-  }
+void SizeUpdater::publish_caller(const Request& request, KernelInodeId inode, uint64_t size) {
+  RecoveryRecord& record = services_.table.get_record();
   File& file = files_[inode];
-  file.creation_parent = request.header.nodeid;
-  file.creating_thread_id = request.header.pid;
-  file.size.record_create_reply(size);
-  start_steps(inode, file);
+  const uint32_t opcode = request.header.opcode;
+  if (std::exchange(file.has_published_caller, true) && opcode == FUSE_CREATE) {
+    record.erase_entry(EntryKind::kSizeCaller, inode,
+                       make_caller_key(opcode, file.creation_parent, 0));
+  }
+  record.set_entry(EntryKind::kSizeCaller, inode,
+                   make_caller_key(opcode, request.header.nodeid, request.header.pid), size);
+}
+
+void SizeUpdater::record_caller(const Request& request, KernelInodeId inode, uint64_t size) {
+  if (request.header.opcode == FUSE_CREATE) {
+    const KernelInodeId parent = request.header.nodeid;
+    if (const KernelInodeId previous = std::exchange(files_[parent].last_created_inode, inode);
+        previous == inode) {
+      files_[inode].size.finish_creation();
+    } else if (files_.contains(previous)) {
+      record_parent_lock(previous, parent);
+    }
+    files_[inode].creating_thread_id = request.header.pid;
+  } else if (request.is_truncation()) {
+    record_truncation(inode);
+  }
+  add_caller(inode,
+             make_caller_key(request.header.opcode, request.header.nodeid, request.header.pid),
+             size);
+  start_steps(inode, files_[inode]);
+}
+
+void SizeUpdater::add_caller(KernelInodeId inode, uint64_t key, uint64_t size) {
+  File& file = files_[inode];
+  switch (const auto id = static_cast<uint32_t>(key); key >> 32U) {
+    case FUSE_CREATE:
+      file.creation_parent = id;
+      file.size.record_create_reply(size);
+      break;
+    case FUSE_GETATTR:
+      file.size.record_refetch_reply(size, ++last_serial_number_);
+      steps_.spawn(follow_refetch(inode, last_serial_number_, id, file.refetch_job));
+      break;
+    default:
+      file.size.record_forced_reply(size);
+  }
+}
+
+// An entry stays until all callers of its file have finished, so its size need not be the last.
+void SizeUpdater::recover_callers() {
+  for (const RecordedEntry& entry :
+       services_.table.get_record().list_entries(EntryKind::kSizeCaller)) {
+    File& file = files_[entry.inode];
+    file.has_published_caller = true;
+    add_caller(entry.inode, entry.key, entry.value);
+    services_.channel.invalidate_attributes(entry.inode);
+    file.size.finish_refetch_reply();
+    file.size.record_unguarded_size(kMaxFileSize);
+  }
 }
 
 void SizeUpdater::record_parent_lock(KernelInodeId inode, KernelInodeId parent) {
@@ -210,6 +286,9 @@ void SizeUpdater::start_steps(KernelInodeId inode, File& file) {
     (has_lookup_count ? stores_ : steps_)
         .spawn(run_step({*kind, inode, file.serial_number}, has_lookup_count));
   }
+  if (!file.size.has_pending_caller() && std::exchange(file.has_published_caller, false)) {
+    services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
+  }
   notify_waiters(inode);
 }
 
@@ -235,7 +314,7 @@ Task<> SizeUpdater::run_step(Step step, bool has_lookup_count) {
         break;
       case SizeStep::kRefetch:
         count_probe("fuse.size_refetched");
-        size = co_await run_job(WorkerJobKind::kRefreshAttributes, step.inode);
+        size = co_await refetch_size(step);
         break;
       case SizeStep::kForce:
         count_probe("fuse.size_forced");
@@ -339,9 +418,18 @@ Task<> SizeUpdater::pass_lock(Step step) {
     }
     const std::optional<ThreadActivity> activity = co_await sample_thread_activity(
         services_.threads, caller.first, services_.loop.get_time() + kBlockedCallerTimeout);
-    if (activity && progress.add_sample(*activity) && caller == find_caller()) {
-      change_state(step.inode, is_creation ? &CachedSize::finish_creation
-                                           : &CachedSize::record_caller_progress);
+    if (!activity || !progress.add_sample(*activity) || caller != find_caller()) {
+      continue;
+    }
+    if (is_creation) {
+      change_state(step.inode, &CachedSize::finish_creation);
+    } else if (!get_state(step.inode).has_extension() || activity->is_runnable ||
+               !may_be_dropping_pages(caller.first)) {
+      change_state(step.inode, &CachedSize::record_caller_progress);
+    } else if (services_.pages.has_pending_read(step.inode) &&
+               !services_.pages.is_invalidating(step.inode) &&
+               may_wait_for_page_lock(caller.first)) {
+      change_state(step.inode, &CachedSize::suspend_extension);
     }
   }
 }
@@ -350,13 +438,56 @@ Task<std::optional<uint64_t>> SizeUpdater::run_job(WorkerJobKind kind, KernelIno
   co_return get_cached_size(co_await services_.worker.run_job(kind, inode));
 }
 
+// An overtaken call can wait for a page, whose READ can wait for the next refetch.
+Task<std::optional<uint64_t>> SizeUpdater::refetch_size(Step step) {
+  const std::shared_ptr<WorkerJob> job = find_file(step)->refetch_job =
+      services_.worker.start_job({WorkerJobKind::kRefreshAttributes, step.inode},
+                                 {.instance = find_file(step)->overtaken_refetch_count});
+  for (Duration interval = kPollInterval;
+       !co_await job->wait_until(services_.loop.get_time() + interval);
+       interval = job->is_started() ? std::min(2 * interval, kForceTimeout) : 2 * interval) {
+    if (File* file = find_file(step); file != nullptr && file->size.is_refetch_overtaken()) {
+      count_probe("fuse.refetch_overtaken");
+      ++file->overtaken_refetch_count;
+      services_.channel.invalidate_attributes(step.inode);
+      co_return 0;
+    }
+  }
+  co_return get_cached_size(job->get_result());
+}
+
+// The thread of a killed worker finishes its call although another has repeated `job`. That is null
+// after a crash of the daemon.
+Task<> SizeUpdater::follow_refetch(KernelInodeId inode, uint64_t call_id, uint32_t thread_id,
+                                   std::shared_ptr<WorkerJob> job) {
+  const auto is_running = [&] { return job && !job->is_finished(); };
+  while (files_.contains(inode)) {
+    if (!is_running() && !has_fatal_signal(static_cast<pid_t>(thread_id))) {
+      services_.table.get_record().erase_entry(EntryKind::kSizeCaller, inode,
+                                               make_caller_key(FUSE_GETATTR, 0, thread_id));
+      change_state(inode, [&](CachedSize& state) { state.finish_refetch_call(call_id); });
+      break;
+    }
+    if (get_state(inode).may_zero_data(get_state(inode).get_bounds().min) &&
+        has_zeroed_pages(thread_id)) {
+      change_state(inode, [&](CachedSize& state) { state.record_refetch_zeroing(call_id); });
+    }
+    if (const TimePoint deadline = services_.loop.get_time() + kPollInterval; is_running()) {
+      co_await job->wait_until(deadline);
+    } else {
+      count_probe("fuse.killed_worker_awaited");
+      co_await sleep_until(deadline);
+    }
+  }
+}
+
 Task<std::optional<uint64_t>> SizeUpdater::force_size(Step step) {
   const std::shared_ptr<WorkerJob> job =
       services_.worker.start_job(WorkerJobKind::kForceAttributes, step.inode);
   const TimePoint deadline = services_.loop.get_time() + kForceTimeout;
   for (Duration interval = kPollInterval;
        !co_await job->wait_until(services_.loop.get_time() + interval);
-       interval = std::min(2 * interval, kForceTimeout)) {
+       interval = job->is_started() ? std::min(2 * interval, kForceTimeout) : 2 * interval) {
     const File* file = find_file(step);
     if (file == nullptr) {
       continue;

@@ -55,7 +55,11 @@ class SizeUpdater {
   // Call these when a request arrives, and when it has been answered with any result.
   void begin_request(const Request& request);
   void end_request(const Request& request);
-  void record_create_reply(const Request& request, KernelInodeId inode, uint64_t size);
+  // Call these before and after a reply to `request` is sent whose `size` the kernel must store.
+  void publish_caller(const Request& request, KernelInodeId inode, uint64_t size);
+  void record_caller(const Request& request, KernelInodeId inode, uint64_t size);
+  // Takes over the callers that a crashed daemon has published.
+  void recover_callers();
   // A request about `inode` holds the kernel's lock on the directory `parent`.
   void record_parent_lock(KernelInodeId inode, KernelInodeId parent);
 
@@ -103,6 +107,9 @@ class SizeUpdater {
     KernelInodeId creation_parent = 0;
     KernelInodeId last_created_inode = 0;  // Of a directory.
     uint32_t creating_thread_id = 0;
+    uint32_t overtaken_refetch_count = 0;
+    bool has_published_caller = false;
+    std::shared_ptr<WorkerJob> refetch_job;  // Of the running kRefetch.
   };
 
   struct Step {
@@ -113,6 +120,7 @@ class SizeUpdater {
 
   // Returns null if the kernel has forgotten the inode since the start of `step`.
   File* find_file(const Step& step);
+  void add_caller(KernelInodeId inode, uint64_t key, uint64_t size);
   void start_steps(KernelInodeId inode, File& file);
   void notify_waiters(KernelInodeId inode);
   Task<> run_step(Step step, bool has_lookup_count);
@@ -120,6 +128,9 @@ class SizeUpdater {
   Task<> drop_pages(Step step);
   Task<> pass_lock(Step step);
   Task<std::optional<uint64_t>> run_job(WorkerJobKind kind, KernelInodeId inode);
+  Task<std::optional<uint64_t>> refetch_size(Step step);
+  Task<> follow_refetch(KernelInodeId inode, uint64_t call_id, uint32_t thread_id,
+                        std::shared_ptr<WorkerJob> job);
   Task<std::optional<uint64_t>> force_size(Step step);
   Task<> unblock_caller(KernelInodeId inode);
 

@@ -207,14 +207,17 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
 // stores that are kept lie below the new size, so they may follow the truncation.
 Task<> WritablePages::begin_truncation(KernelInodeId inode, Access& access) {
   const FileReference file = files_.contains(inode) ? open_file(inode) : FileReference();
-  while (file && file->reply_pin_count > 0 && file->state == PageState::kNone) {
-    co_await file->changed.wait();
-  }
-  // After an extension, the READs for which that thread waits would have to fail.
+  // The READs for which that thread waits can be waiting for a lowering, which only the reply ends.
   constexpr Duration kPinTimeout = 100ms;
-  for (const TimePoint deadline = services_.loop.get_time() + kPinTimeout;
-       file && file->reply_pin_count > 0 && services_.loop.get_time() < deadline;) {
-    co_await file->changed.wait_until(deadline);
+  for (TimePoint deadline = services_.loop.get_time() + kPinTimeout;
+       file && file->reply_pin_count > 0;) {
+    if (services_.loop.get_time() < deadline) {
+      co_await file->changed.wait_until(deadline);
+    } else if (file->state != PageState::kNone || services_.sizes.get_state(inode).is_lowering()) {
+      break;
+    } else {
+      deadline += kPinTimeout;
+    }
   }
   access.change_.emplace(*this, inode);
   if (file) {
@@ -295,7 +298,7 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     }
     const Result<> result =
         co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
-    if (result || result.error().code != ENOSPC) {
+    if (result || (result.error().code != ENOSPC && result.error().code != EDQUOT)) {
       co_return result;
     }
     if (co_await is_copy_of_unmapped_file(request)) {

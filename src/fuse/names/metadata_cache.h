@@ -30,6 +30,7 @@ class KernelMetadataCache {
 
   // Call for each request that arrives.
   void observe_request(const Request& request) { replies_.observe_request(request); }
+  ReplyTracker& get_reply_tracker() { return replies_; }
   // True if `request` may let a path walk use a revoked name, and must wait before its execution.
   [[nodiscard]] bool is_blocked(const Request& request) const {
     return request.header.opcode == FUSE_GETATTR && is_blocked(request.header.nodeid);

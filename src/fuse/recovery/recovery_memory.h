@@ -64,6 +64,9 @@ enum class EntryKind : uint32_t {
   kProgramVersion,    // 0, and the data version.
   kParentProcess,     // The identifiers of a process and of its parent. The inode is 0.
   kMountTag,          // 0, and the tag. The inode is 0.
+  // The opcode above the 32 bits of the parent of a CREATE or the thread of a GETATTR, or 0 for a
+  // SETATTR or LINK; and the size in its reply.
+  kSizeCaller,
 };
 
 // One item of the state that few inodes have.

@@ -124,7 +124,7 @@ Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& 
     co_return false;
   }
   if (needs_completion) {
-    co_await open_files_.complete_request(request, *reply);
+    co_await open_files_.complete_request(request, *reply, metadata_cache_.get_reply_tracker());
   }
   if (const KernelInodeId inode = reply ? link_counts_.find_link_removal(request, *reply) : 0) {
     co_await link_counts_.refresh_link_count(request, inode);

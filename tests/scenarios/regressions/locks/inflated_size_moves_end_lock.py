@@ -1,6 +1,6 @@
-"""Under protocol 1.2, calls that use the cached size are right after an fstat().
+"""A lock with SEEK_END is right during a pause of the disk, which inflates the cached size.
 
-Locks need no fstat(). Another node only overwrites one byte. --control omits the first.
+So are the other calls that use that size after the pause. --control omits it.
 """
 
 import fcntl
@@ -8,10 +8,12 @@ import os
 import struct
 import sys
 import termios
+import time
 
-from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import MIB, ControlledCluster, exit_with_verdict, get_time, write_file
+from regressions.sizes.crash_forgets_truncating_thread import get_cached_size
 
-SIZE = 1000
+SIZE, PAUSE_DURATION = 1000, 8
 
 
 def try_lock(descriptor: int, whence: int, start: int) -> bool:
@@ -31,18 +33,21 @@ def duplicate_content(descriptor: int) -> int:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
-        run_rollfs("upgrade", "rollback", cluster.get_path(0))
+    with ControlledCluster(2) as cluster:
         path, remote_path = (cluster.get_path(node, "file") for node in (0, 1))
         write_file(path, b"x" * SIZE)
         with open(path, "r+b") as file, open(remote_path, "r+b") as remote_file:
             if "--control" not in sys.argv:
-                os.pwrite(remote_file.fileno(), b"y", 0)
+                cluster.inject_fault("pause-disk", "--duration", f"{PAUSE_DURATION}s")
+                deadline = get_time() + PAUSE_DURATION
+                while get_cached_size(file.fileno()) == SIZE:
+                    assert get_time() < deadline, "the pause has not inflated the cached size"
+                    time.sleep(0.05)
             results = [
-                os.fstat(file.fileno()).st_size,
-                *struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))),
                 try_lock(file.fileno(), os.SEEK_END, -100),
                 try_lock(remote_file.fileno(), os.SEEK_SET, SIZE - 100),
+                os.fstat(file.fileno()).st_size,
+                *struct.unpack("i", fcntl.ioctl(file, termios.FIONREAD, bytes(4))),
                 duplicate_content(file.fileno()),
             ]
             os.pwrite(remote_file.fileno(), b"z", 0)
@@ -50,8 +55,8 @@ def main() -> int:
                 try_lock(file.fileno(), os.SEEK_END, -100),
                 try_lock(remote_file.fileno(), os.SEEK_SET, 2 * SIZE - 100),
             ]
-    expected = [SIZE, SIZE, True, False, SIZE, True, False]
-    print(f"fstat, FIONREAD, 2 locks, copy, 2 locks: expected {expected}, actual {results}")
+    expected = [True, False, SIZE, SIZE, SIZE, True, False]
+    print(f"2 locks, fstat, FIONREAD, copy, 2 locks: expected {expected}, actual {results}")
     return int(results != expected)
 
 
