@@ -19,6 +19,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [grow](grow.md): How members learn of new groups in an online growth
 - [data-checksums](data-checksums.md): Where the checksums of file data are, and their costs
 - [scrub](scrub.md): The traversal, the online repair of directories, and the test with one damaged sector
+- [trim](trim.md): Discarding free blocks beside allocation and late commands
 - [fsck](fsck.md): The scan order of the check, and its record of ownership
 - [repair](repair.md): The repair rebuilds from the records, and overwrites nothing in use
 
@@ -53,6 +54,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [kernel-attributes](kernel-attributes.md): Attributes that the kernel discards, limits or stores late
 - [late-callers](late-callers.md): Revoking names without assuming when their callers run
 - [late-writes](late-writes.md): Quarantining every location that a fenced or repeated write can hit
+- [encryption](encryption.md): The cipher of peer frames, and the rotation of the secret
 - [mount-worker](mount-worker.md): One process with bounded pools for all calls into the mount, and futexes without `ptrace`
 - [pushed-permissions](pushed-permissions.md): Sending new owners to every kernel that knows the inode
 - [permission-checks](permission-checks.md): Repeating the checks that the kernel makes with old attributes

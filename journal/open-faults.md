@@ -268,7 +268,6 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   `inflated_size_moves_end_lock`, `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
 - The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
-- `SampleVolume::verify_usable` accepts a checksum error in any damaged file, so it would miss a repair that writes wrong checksums for one.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
 - Simulator seed 1001082 gave a stale lookup on an intermediate commit. It passes now, and was not traced.

@@ -16,10 +16,22 @@ new cluster of 64 nodes, at 5,000 files/s with `--scale 0.25`, without an error.
 
 The counts include the background load, whose seed differs between runs, so they cannot resolve 1%. The two high values of the p99 are not traced.
 
+With the complete quarantine and the checksum of slot tables, alternately, on 12 cores of a busy machine. The first two rows are from
+`rollfs bench farm --scale 0 --rate 625 --duration 18s` on 8 nodes. The others are from `rollfs bench sequential`, and compare the two disk formats under one binary.
+
+| | 1.2.1, or format 1 | Format 2 | Change of the mean |
+|---|---|---|---|
+| Disk commands per scratch file | 4.479, 4.521, 4.535 | 4.510, 4.531, 4.511 | +0.1% |
+| Peer messages per scratch file | 6.904, 7.104, 7.042 | 6.962, 6.990, 7.050 | -0.2% |
+| Sequential write in MB/s | 367, 334, 354 | 426, 450, 486 | +29% |
+| Sequential read in MB/s | 2,089, 1,883, 1,911 | 1,915, 1,863, 2,112 | +0.1% |
+
+The runs of one binary differ by up to 3% in their messages, which is more than the 1% in question. Format 2 also saves a round trip per write, which hides the cost of its checksums there.
+
 ## Simulator seed 5170
 
-It loses a name on a volume of 1 GiB, whose spare space ends a quarantine early. The same seed passes if its one late write, which is
-47 s late, is never executed. So the early end is the cause, and not the move of the range.
+It lost a name on a volume of 1 GiB, whose spare space ended a quarantine early, to a write that was 47 s late. [No quarantine ends early](late-writes.md#when-space-is-short) any more,
+and the simulator now delays writes by up to 150 s on every volume.
 
 ## Second reading
 

@@ -52,7 +52,7 @@ void FrameCipher::seal_frame(ByteSpan payload, MutableByteSpan frame) const {
   const ByteSpan associated =
       payload.first(version_ == FrameVersion::kPoly1305 ? payload.size() : 0);
   const size_t offset = associated.size();
-  std::ranges::copy(associated, frame.begin());
+  std::copy(associated.begin(), associated.end(), frame.begin());
   crypto_aead_chacha20poly1305_ietf_encrypt(
       as_output(frame.subspan(offset)), nullptr, as_input(payload.subspan(offset)),
       payload.size() - offset, as_input(associated), offset, nullptr, nonce, as_input(key_));
@@ -68,7 +68,7 @@ bool FrameCipher::open_frame(ByteSpan frame, MutableByteSpan payload) const {
   }
   const ByteSpan associated = frame.first(version_ == FrameVersion::kPoly1305 ? payload.size() : 0);
   const size_t offset = associated.size();
-  std::ranges::copy(associated, payload.begin());
+  std::copy(associated.begin(), associated.end(), payload.begin());
   return crypto_aead_chacha20poly1305_ietf_decrypt(
              as_output(payload.subspan(offset)), nullptr, nullptr, as_input(frame.subspan(offset)),
              frame.size() - offset, as_input(associated), offset, nonce, as_input(key_)) == 0;

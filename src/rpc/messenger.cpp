@@ -64,7 +64,7 @@ class NetworkMessenger final : public Messenger {
     }
     context_.local_id = id;
     context_.active_version = active_version;
-    context_.credentials.requires_encryption = has_feature(active_version, kFormat2Feature);
+    context_.credentials.requires_encryption = has_feature(active_version, kEncryptionFeature);
     context_.view_changed.notify_all();
   }
 

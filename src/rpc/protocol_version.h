@@ -37,6 +37,8 @@ inline constexpr ProtocolFeature kWriteQueryFeature{kProtocol13};
 inline constexpr ProtocolFeature kPermissionUpdateFeature{kProtocol13};
 // Heartbeat::lag, Heartbeat::stall, Member::lag_cause and View::evictions.
 inline constexpr ProtocolFeature kSlowMemberFeature{kProtocol13};
+// Every peer connection is encrypted, and the secret can be rotated.
+inline constexpr ProtocolFeature kEncryptionFeature{kProtocol13};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13};

@@ -185,8 +185,10 @@ class DamageGenerator {
       const RecordNumber first = superblock_.get_first_unit(
           superblock_.get_group_of(UnitKind::kBlock, target.offset / kBlockSize),
           UnitKind::kRecord);
-      record.inodes.insert(first + ((target.offset - superblock_.get_record_offset(first)) /
-                                    superblock_.sector_size));
+      const RecordNumber number = first + ((target.offset - superblock_.get_record_offset(first)) /
+                                           superblock_.sector_size);
+      record.inodes.insert(number);
+      record.misleading_inodes.insert(number);
     }
     if (type.starts_with("log_")) {
       record.log_slots.insert(target.slot);

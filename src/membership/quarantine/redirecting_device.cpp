@@ -67,11 +67,25 @@ Task<Result<>> RedirectingDevice::write(uint64_t offset, BufferList data, Durabi
   if (!result || !handle_repetition_ || !disk_.may_have_repeated_write(issue_time)) {
     co_return result;
   }
+  co_await quarantine_range(range);
+  co_return {};
+}
+
+Task<Result<>> RedirectingDevice::discard(uint64_t offset, uint64_t size) {
+  const TimePoint issue_time = loop_.get_time();
+  Result<> result = co_await disk_.discard(offset, size);
+  // Unlike a failed write, a failed discard does not end the membership.
+  if (handle_repetition_ && (!result || disk_.may_have_repeated_write(issue_time))) {
+    co_await quarantine_range({offset, size});
+  }
+  co_return result;
+}
+
+Task<> RedirectingDevice::quarantine_range(DiskRange range) {
   count_probe("quarantine.repeated_write");
   ++repeated_write_count_;
   const ScopeExit end_wait([this] { --repeated_write_count_; });
   co_await handle_repetition_(range);
-  co_return {};
 }
 
 bool RedirectingDevice::is_moving(DiskRange range) const {

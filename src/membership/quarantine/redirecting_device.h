@@ -30,6 +30,8 @@ class RedirectingDevice final : public ForwardingDevice {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
+  // For blocks only, which are never redirected.
+  Task<Result<>> discard(uint64_t offset, uint64_t size) override;
 
  private:
   struct Access : ListHook {
@@ -41,6 +43,7 @@ class RedirectingDevice final : public ForwardingDevice {
   Task<Result<Buffer>> read_parts(DiskRange range);
   Task<Result<>> read_into(uint64_t location, MutableByteSpan output);
   Task<Result<>> write_parts(DiskRange range, const BufferList& data, Durability durability);
+  Task<> quarantine_range(DiskRange range);
   Task<> retain_cancelled_access(DiskRange range);
 
   EventLoop& loop_;

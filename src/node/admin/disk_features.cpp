@@ -105,9 +105,9 @@ Task<Result<>> DiskFeatures::change_superblock(std::function<void(Superblock&)> 
 
 Task<Result<>> DiskFeatures::change_secrets(std::function<void(Superblock&)> change) {
   const Mutex::Guard guard = co_await mutex_.lock();
-  if (!has_feature(usable_version_, kFormat2Feature)) {
+  if (!has_feature(usable_version_, kEncryptionFeature)) {
     co_return make_error(EPERM, "a rotation of the secret needs protocol {}, but {} is active",
-                         format_version(kFormat2Feature.first_version),
+                         format_version(kEncryptionFeature.first_version),
                          format_version(usable_version_));
   }
   co_return co_await change_superblock(std::move(change));
