@@ -151,6 +151,11 @@ Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
       co_await sleep_until(check_deadline(move));
     }
     if (error_code == ESTALE && dependencies_.loop.get_time() < retry_deadline) {
+      // The lookup needs no lock if there is no dentry to move.
+      dependencies_.workers.start_job(
+          [channel = dependencies_.channel, inode = dependencies_.table.find_inode(pin.directory)] {
+            std::ignore = channel.prune_inodes(std::array{inode});
+          });
       co_await sleep_until(check_deadline(move));
     } else if (error_code != 0 || !pin.may_have_moved_back) {
       std::erase_if(pin.names, [&](const Name& other) { return other != name; });
@@ -227,9 +232,17 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
     return std::ranges::count(pin.parents, header.nodeid) > 0 ||
            (pin.target && pin.target->parent == header.nodeid);
   };
-  if (const TimePoint now = dependencies_.loop.get_time();
-      now < start_time + kStalledCallTimeout &&
-      std::ranges::any_of(dependencies_.requests, may_hold_lock)) {
+  const TimePoint now = dependencies_.loop.get_time();
+  // A move only tries s_vfs_rename_mutex, so a stream of renames between directories can starve it.
+  // A recent one shows that the mutex is no part of a deadlock.
+  const auto has_taken_rename_mutex = [&](const PendingRequest& request) {
+    return (request.header.opcode == FUSE_RENAME || request.header.opcode == FUSE_RENAME2) &&
+           request.get_argument<fuse_rename_in>().newdir != request.header.nodeid &&
+           now < request.arrival_time + (kMoveTimeout / 2) && !is_changing_directories();
+  };
+  if (now < start_time + kStalledCallTimeout &&
+      (std::ranges::any_of(dependencies_.requests, may_hold_lock) ||
+       std::ranges::any_of(dependencies_.requests, has_taken_rename_mutex))) {
     deadline = std::max(deadline, now + (kMoveTimeout / 2));
   }
 }
