@@ -227,7 +227,7 @@ LockMode LockResource::find_conflict(const Holder& holder, LockQueueing queueing
   return LockMode::kNull;
 }
 
-std::vector<NodeId> LockResource::list_watchers(NodeId receiver,
+std::vector<NodeId> LockResource::list_watchers(NodeId receiver, size_t max_count,
                                                 const LockTable<LockResource>& resources) const {
   std::vector<NodeId> watchers;
   if (name_.type >= kWatchTypeOffset) {
@@ -237,6 +237,9 @@ std::vector<NodeId> LockResource::list_watchers(NodeId receiver,
     for (const Holder& holder : (*watch)->holders_) {
       if (holder.node != receiver) {
         watchers.push_back(holder.node);
+      }
+      if (watchers.size() == max_count) {
+        break;
       }
     }
   }
@@ -251,9 +254,15 @@ void LockResource::notify_holders(LockRouter& router, const LockTable<LockResour
         find_conflict(holder, LockQueueing::kFair),
         has_yielding_request ? find_conflict(holder, LockQueueing::kYielding) : LockMode::kNull};
     if (holder.mode != holder.announced_mode) {
+      // N readers would otherwise get N watchers each.
+      const size_t max_watcher_count =
+          holder.mode == LockMode::kProtectedRead &&
+                  has_feature(router.get_view().active_version, kWatcherLimitFeature)
+              ? kMaxReaderWatcherCount
+              : SIZE_MAX;
       router.send_to_client(holder.node,
                             LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_,
-                                      list_watchers(holder.node, resources)});
+                                      list_watchers(holder.node, max_watcher_count, resources)});
       if (can_write_value(holder.mode)) {
         value_ = {};
       }

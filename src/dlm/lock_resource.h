@@ -80,7 +80,7 @@ class LockResource : public ListHook {
   [[nodiscard]] LockMode find_conflict(const Holder& holder, LockQueueing queueing) const;
   void grant_requests(LockRouter& router);
   void notify_holders(LockRouter& router, const LockTable<LockResource>& resources);
-  [[nodiscard]] std::vector<NodeId> list_watchers(NodeId receiver,
+  [[nodiscard]] std::vector<NodeId> list_watchers(NodeId receiver, size_t max_count,
                                                   const LockTable<LockResource>& resources) const;
 
   LockName name_;

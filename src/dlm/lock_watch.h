@@ -2,12 +2,16 @@
 #pragma once
 
 #include "dlm/lock_table.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
 inline constexpr uint8_t kWatchTypeOffset = 128;
 // Watchers do not conflict with each other, and nobody requests another mode.
 inline constexpr LockMode kWatchMode = LockMode::kConcurrentRead;
+// With this feature, a PR grant that lists kMaxReaderWatcherCount watchers can have omitted others.
+inline constexpr ProtocolFeature kWatcherLimitFeature{kProtocol13};
+inline constexpr size_t kMaxReaderWatcherCount = 16;
 
 // A node watches `name` by holding this lock in kWatchMode. Each grant of `name` lists the other
 // watchers: see LockGuard::get_watchers(). Both names have the same hash, and so the same master.

@@ -85,6 +85,37 @@ class OpenFileTest : public SeededFilesystemTest {
 
 class OpenFileFaultTest : public OpenFileTest {};
 
+class ManyWatchersTest : public OpenFileTest {
+ protected:
+  static constexpr size_t kNodeCount = 24;
+
+  void open_everywhere(SimulatedClusterOptions options = {.node_count = kNodeCount}) {
+    options.disk.size = 1024 * kGiB;  // Has enough slots.
+    create_shared_file(options);
+    for (size_t index = 0; index < options.node_count; ++index) {
+      ASSERT_OK(open_descriptor(index, kRead));
+    }
+    ASSERT_OK(get_node(clients_[0]).truncate_file(id_, 1));
+  }
+
+  void expect_size_on_watchers(uint64_t size, size_t first_client = 1) {
+    for (const size_t index : std::span(clients_).subspan(first_client)) {
+      EXPECT_EQ(get_cached_size(index), size) << "node " << index;
+    }
+  }
+
+  Task<Result<>> resize_and_check(uint64_t count) {
+    for (; count > 0; --count) {
+      CO_TRY(co_await get_mount(clients_[0]).set_attributes(id_, {.size = count + 1}));
+      expect_size_on_watchers(count + 1);
+    }
+    co_return {};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, ManyWatchersTest, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
 INSTANTIATE_TEST_SUITE_P(Seed, OpenFileTest, testing::Values(1), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, OpenFileFaultTest, testing::Range<uint64_t>(1, 13),
                          testing::PrintToStringParamName());
@@ -103,6 +134,82 @@ TEST_P(OpenFileTest, EachChangeOfTheSizeReachesAnOpenFileBeforeItReturns) {
   EXPECT_EQ(get_cached_size(1), 3);
   kill_node(0);
   EXPECT_EQ(require_value(get_node(2).get_attributes(id_)).size, 3);
+}
+
+TEST_P(ManyWatchersTest, WriterNeedsNoLinkToTheWatchers) {
+  open_everywhere();
+  cluster_->set_links_blocked({clients_[0]}, {clients_[1], clients_[2]}, true);
+  calls_.emplace_back(get_node(clients_[0]), resize_and_check(1));
+  cluster_->advance_clock(100ms);
+  EXPECT_TRUE(calls_.front().is_finished());
+  cluster_->set_links_blocked({clients_[0]}, {clients_[1], clients_[2]}, false);
+  finish_calls();
+}
+
+TEST_P(ManyWatchersTest, SlowWatchersGetOneRequestEach) {
+  open_everywhere();
+  const std::vector<size_t> watchers(clients_.begin() + 1, clients_.end());
+  const uint64_t request_count = count_requests();
+  cluster_->set_links_blocked(watchers, {master_}, true);
+  calls_.emplace_back(get_node(clients_[0]), resize_and_check(1));
+  cluster_->advance_clock(250ms);
+  ASSERT_FALSE(calls_.front().is_finished());
+  cluster_->set_links_blocked(watchers, {master_}, false);
+  finish_calls();
+  EXPECT_LE(count_requests() - request_count, kNodeCount + 4);  // The relay request is repeated.
+}
+
+TEST_P(ManyWatchersTest, WriterLearnsWhichNodesHaveClosedTheFile) {
+  open_everywhere();
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    get_mount(index).close_descriptors(id_);
+  }
+  ASSERT_OK(get_node(clients_[0]).truncate_file(id_, 2));
+  const uint64_t request_count = count_requests();
+  ASSERT_OK(get_node(clients_[0]).truncate_file(id_, 3));
+  EXPECT_EQ(count_requests(), request_count);
+}
+
+TEST_P(ManyWatchersTest, SizesArriveAcrossAnUpgradeAndTheLossOfTheRelayAndARollback) {
+  open_everywhere({.node_count = 12, .format = 1});
+  calls_.emplace_back(get_node(clients_[0]), resize_and_check(1500));
+  cluster_->advance_clock(generate_delay(10ms));
+  ASSERT_OK(get_node(master_).upgrade());
+  cluster_->advance_clock(100ms + generate_delay(10ms));
+  kill_node(master_);
+  ASSERT_FALSE(calls_.front().is_finished());
+  ASSERT_OK(get_node(clients_[1]).change_version(kProtocol12));
+  finish_calls();
+  EXPECT_GT(probes_.get_count("fs.size_relayed"), 1);
+}
+
+TEST_P(ManyWatchersTest, StaggeredRecoveriesRefreshEachFileOnce) {
+  constexpr size_t kVictimCount = 6;
+  open_everywhere();
+  const uint64_t refresh_count = probes_.get_count("fs.size_refreshed");
+  for (const size_t index : std::span(clients_).last(kVictimCount)) {
+    get_node(index).kill();
+    cluster_->advance_clock(600ms);
+  }
+  cluster_->advance_clock(15s);
+  EXPECT_GT(probes_.get_count("fs.size_refreshed"), refresh_count);
+  EXPECT_LE(probes_.get_count("fs.size_refreshed") - refresh_count, kNodeCount - kVictimCount);
+}
+
+TEST_P(ManyWatchersTest, ExecutionFindsAWriterThatItsGrantOmits) {
+  open_everywhere();
+  const size_t writer = clients_[0];  // It becomes the last watcher.
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    get_mount(index).close_descriptors(id_);
+  }
+  cluster_->advance_clock(1s);
+  ASSERT_OK(get_node(clients_[1]).truncate_file(id_, 2));
+  ASSERT_OK(open_descriptor(writer, kWrite));
+  for (const size_t index : std::span(clients_).subspan(1)) {
+    ASSERT_OK(open_descriptor(index, kRead));
+  }
+  set_permissions(writer, 0755);
+  EXPECT_EQ(get_error_code(open_descriptor(clients_[1], kExecute)), ETXTBSY);
 }
 
 TEST_P(OpenFileTest, SendsNothingForAFileThatOtherNodesOnlyReferenceOrHaveClosed) {

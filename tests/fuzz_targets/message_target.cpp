@@ -40,12 +40,14 @@ FuzzTarget make_message_target() {
       make_round_trip_target(list_forwarding_samples(kRootInode), decode_forwarding_message,
                              encode),
       make_round_trip_target(
-          std::vector<OpenFileMessage>{{kSampleVersion, 1, SizeUpdate{kRootInode, {2, 3}}},
-                                       {kSampleVersion, 1, UseQuery{kRootInode}},
-                                       {kSampleVersion, 1, WatcherReply::kOpen},
-                                       {kSampleVersion, 1, PermissionUpdate{{kRootInode}, 2}},
-                                       {kSampleVersion, 1, HolderQuery{kRootInode}},
-                                       {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}}},
+          std::vector<OpenFileMessage>{
+              {kSampleVersion, 1, SizeUpdate{kRootInode, {2, 3}}},
+              {kSampleVersion, 1, UseQuery{kRootInode}},
+              {kSampleVersion, 1, WatcherReply::kOpen},
+              {kSampleVersion, 1, PermissionUpdate{{kRootInode}, 2}},
+              {kSampleVersion, 1, HolderQuery{kRootInode}},
+              {kSampleVersion, 1, RelayRequest{{kRootInode, {2, 3}}, {{1, 2}}}},
+              {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}}},
           decode_open_file_message, encode_open_file_message),
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
       make_round_trip_target(

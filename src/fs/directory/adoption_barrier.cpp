@@ -3,12 +3,27 @@
 #include "base/probe.h"
 #include "fs/request_waits.h"
 #include "fs/space/slot_repair.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 100ms;
+constexpr size_t kMaxConcurrentReadCount = 64;
+constexpr int kMaxGapSize = 8;  // Reading that many other headers costs less than another command.
+
+// Returns ranges [begin, end) that cover `slots`.
+std::vector<std::pair<SlotIndex, SlotIndex>> list_slot_runs(const std::set<SlotIndex>& slots) {
+  std::vector<std::pair<SlotIndex, SlotIndex>> runs;
+  for (const SlotIndex slot : slots) {
+    if (runs.empty() || slot - runs.back().second > kMaxGapSize) {
+      runs.emplace_back(slot, slot);
+    }
+    runs.back().second = slot + 1;
+  }
+  return runs;
+}
 
 }  // namespace
 
@@ -33,7 +48,11 @@ Task<Result<>> AdoptionBarrier::wait_until_open() {
        interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
     if (std::set<SlotIndex> slots = unchecked_slots_; !slots.empty()) {
       const std::shared_ptr<const View> view = volume_.view;
-      CO_TRY(co_await check_slots(*view, *slots.begin(), *slots.rbegin() + 1, slots));
+      std::vector<Task<Result<>>> checks;
+      for (const auto& [begin, end] : list_slot_runs(slots)) {
+        checks.push_back(check_slots(*view, begin, end, slots));
+      }
+      CO_TRY(co_await run_all(volume_.get_loop(), std::move(checks), kMaxConcurrentReadCount));
       if (view == volume_.view) {
         unchecked_slots_ = std::move(slots);
       }

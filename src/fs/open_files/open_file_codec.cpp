@@ -14,7 +14,8 @@ enum class OpenFileMessageType : uint8_t {
   kDataPush,
   kPermissionUpdate,
   kHolderQuery,
-  kHolderList
+  kHolderList,
+  kRelayRequest
 };
 
 struct OpenFileHeader {
@@ -114,6 +115,8 @@ EncodedUseQuery pack_body(const UseQuery& query) {
   return {query.file.number, query.file.generation, query.use};
 }
 
+EncodedSizeUpdate pack_body(const RelayRequest& request) { return pack_body(request.update); }
+
 WatcherReply pack_body(WatcherReply reply) { return reply; }
 
 // Returns nothing if `type` or a field is invalid.
@@ -149,9 +152,27 @@ std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReade
   return std::nullopt;
 }
 
-// The same for the types of kPermissionUpdateFeature.
-std::optional<OpenFileMessageBody> read_permission_body(OpenFileMessageType type,
-                                                        ByteReader& reader) {
+std::optional<std::vector<NodeId>> read_nodes(ByteReader& reader) {
+  const size_t count = reader.read<Le32>();
+  if (count * sizeof(EncodedHolder) != reader.get_remaining().size()) {
+    return std::nullopt;
+  }
+  std::vector<NodeId> nodes;
+  while (nodes.size() < count) {
+    const auto holder = reader.read<EncodedHolder>();
+    nodes.push_back({holder.slot, holder.incarnation});
+  }
+  return nodes;
+}
+
+void append_nodes(Bytes& output, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    append_packed(output, EncodedHolder{node.slot, node.incarnation});
+  }
+}
+
+// As read_body(), for the types of protocol 1.3.
+std::optional<OpenFileMessageBody> read_newer_body(OpenFileMessageType type, ByteReader& reader) {
   if (type == OpenFileMessageType::kPermissionUpdate) {
     if (const auto update = reader.read<EncodedPermissionUpdate>(); update.size <= kMaxFileSize) {
       return PermissionUpdate{{{update.file.number, update.file.generation},
@@ -171,14 +192,14 @@ std::optional<OpenFileMessageBody> read_permission_body(OpenFileMessageType type
     const auto file = reader.read<EncodedInodeId>();
     return HolderQuery{{file.number, file.generation}};
   } else if (type == OpenFileMessageType::kHolderList) {
-    if (const size_t count = reader.read<Le32>();
-        count * sizeof(EncodedHolder) == reader.get_remaining().size()) {
-      HolderList list;
-      while (list.nodes.size() < count) {
-        const auto holder = reader.read<EncodedHolder>();
-        list.nodes.push_back({holder.slot, holder.incarnation});
-      }
-      return list;
+    if (std::optional<std::vector<NodeId>> nodes = read_nodes(reader)) {
+      return HolderList{std::move(*nodes)};
+    }
+  } else if (type == OpenFileMessageType::kRelayRequest) {
+    const std::optional<OpenFileMessageBody> update =
+        read_body(OpenFileMessageType::kSizeUpdate, reader);
+    if (std::optional<std::vector<NodeId>> nodes = read_nodes(reader); update && nodes) {
+      return RelayRequest{std::get<SizeUpdate>(*update), std::move(*nodes)};
     }
   }
   return std::nullopt;
@@ -196,9 +217,10 @@ Bytes encode_open_file_message(const OpenFileMessage& message) {
   if (const auto* push = std::get_if<DataPush>(&message.body)) {
     append_bytes(output, push->data);
   } else if (const auto* list = std::get_if<HolderList>(&message.body)) {
-    for (const NodeId node : list->nodes) {
-      append_packed(output, EncodedHolder{node.slot, node.incarnation});
-    }
+    append_nodes(output, list->nodes);
+  } else if (const auto* relay = std::get_if<RelayRequest>(&message.body)) {
+    append_packed(output, Le32(static_cast<uint32_t>(relay->nodes.size())));
+    append_nodes(output, relay->nodes);
   }
   return output;
 }
@@ -209,7 +231,7 @@ Result<OpenFileMessage> decode_open_file_message(ByteSpan input) {
   const ProtocolVersion version{header.major_version, header.minor_version};
   std::optional<OpenFileMessageBody> body = header.type >= OpenFileMessageType::kPermissionUpdate &&
                                                     has_feature(version, kPermissionUpdateFeature)
-                                                ? read_permission_body(header.type, reader)
+                                                ? read_newer_body(header.type, reader)
                                                 : read_body(header.type, reader);
   if (!body || !reader.is_complete()) {
     return make_error(EPROTO, "open-file message of type {} and {} bytes is invalid",

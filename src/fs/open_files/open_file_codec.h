@@ -67,6 +67,15 @@ struct HolderList {
   bool operator==(const HolderList&) const = default;
 };
 
+// Asks the receiver to send `update` to `nodes`. Once all have answered, it replies with a
+// HolderList of those that do not have the file open.
+struct RelayRequest {
+  SizeUpdate update;
+  std::vector<NodeId> nodes;
+
+  bool operator==(const RelayRequest&) const = default;
+};
+
 enum class WatcherReply : uint8_t {
   kNotOpen,  // The sender has no descriptor of the file.
   kOpen,     // The update is stored, or no descriptor has the queried use.
@@ -74,7 +83,7 @@ enum class WatcherReply : uint8_t {
 };
 
 using OpenFileMessageBody = std::variant<SizeUpdate, UseQuery, WatcherReply, DataPush,
-                                         PermissionUpdate, HolderQuery, HolderList>;
+                                         PermissionUpdate, HolderQuery, HolderList, RelayRequest>;
 
 struct OpenFileMessage {
   ProtocolVersion version;

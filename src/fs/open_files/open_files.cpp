@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxRestoreTaskCount = 64;
 constexpr Duration kRestoreRetryDelay = 1s;
 constexpr Duration kRejoinSizeTimeout = 1s;
+constexpr Duration kMaxRefreshDelay = 10s;
 
 bool has_finished_recovery(const View& previous_view, const View& view) {
   const auto is_gone = [&](const auto& node) {
@@ -29,7 +30,7 @@ OpenFiles::OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes,
       transport_(transport),
       references_(references),
       client_(volume, transport),
-      sizes_(volume, inodes, client_),
+      sizes_(volume, inodes, relay_),
       uses_(volume, inodes, references, watches_, client_),
       restore_tasks_(volume.get_loop()),
       request_tasks_(volume.get_loop()) {}
@@ -50,6 +51,8 @@ void OpenFiles::stop() {
   is_running_ = false;
   watches_.stop();
   permissions_.stop();
+  relay_.stop();
+  refresh_task_.cancel_all();
   restore_tasks_.cancel_all();
   request_tasks_.cancel_all();
   queued_files_.clear();
@@ -60,17 +63,28 @@ void OpenFiles::stop() {
 void OpenFiles::handle_view_change() {
   client_.handle_view_change();
   const std::shared_ptr<const View> previous_view = std::exchange(previous_view_, volume_.view);
+  view_changed_.notify_all();
   if (is_running_ && has_finished_recovery(*previous_view, *volume_.view)) {
-    // The failed node may have committed a size without publishing it.
-    std::vector<InodeId> files = volume_.kernel_cache.list_open_files();
-    std::erase_if(files, [this](InodeId id) {
-      return !watches_.is_watching(id.number) &&
-             volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
-                                             LockMode::kProtectedRead);
-    });
-    start_restoring(files);
     volume_.kernel_cache.refresh_permissions();
+    if (refresh_task_.get_task_count() == 0) {
+      refresh_task_.spawn_inline(refresh_after_recoveries());
+    }
   }
+}
+
+// A failed node may have committed a size without publishing it. That call has not returned, so one
+// refresh can serve overlapping recoveries.
+Task<> OpenFiles::refresh_after_recoveries() {
+  const TimePoint deadline = volume_.get_loop().get_time() + kMaxRefreshDelay;
+  while (!volume_.view->recoveries.empty() && co_await view_changed_.wait_until(deadline)) {
+  }
+  std::vector<InodeId> files = volume_.kernel_cache.list_open_files();
+  std::erase_if(files, [this](InodeId id) {
+    return !watches_.is_watching(id.number) &&
+           volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
+                                           LockMode::kProtectedRead);
+  });
+  start_restoring(files);
 }
 
 void OpenFiles::restore_files() { start_restoring(volume_.kernel_cache.list_open_files()); }
@@ -151,6 +165,8 @@ Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
     permissions_.answer_query(sender, message.request_id, *query);
   } else if (const auto* permissions = std::get_if<PermissionUpdate>(&message.body)) {
     permissions_.accept_update(sender, message.request_id, *permissions);
+  } else if (auto* relay = std::get_if<RelayRequest>(&message.body)) {
+    relay_.accept_request(sender, message.request_id, std::move(*relay));
   } else if (auto* push = std::get_if<DataPush>(&message.body)) {
     if (is_open(push->file)) {
       pusher_.accept_push(std::move(*push));

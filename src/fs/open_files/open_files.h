@@ -46,6 +46,7 @@ class OpenFiles {
  private:
   Result<> receive_message(NodeId sender, ByteSpan encoded_message);
   Task<> answer_request(NodeId sender, OpenFileMessage request, InodeId file);
+  Task<> refresh_after_recoveries();
   Task<> restore_queued_files();
   [[nodiscard]] bool is_open(InodeId id) const;
 
@@ -53,6 +54,7 @@ class OpenFiles {
   Transport& transport_;
   ReferenceTable& references_;
   WatcherClient client_;
+  SizeRelay relay_{volume_, transport_, client_};
   WatchSet watches_{volume_};
   SizeExchange sizes_;
   UseExclusion uses_;
@@ -61,6 +63,8 @@ class OpenFiles {
   bool is_running_ = false;
   std::shared_ptr<const View> previous_view_;  // As of the last handle_view_change().
   std::set<InodeId> queued_files_;
+  WaitQueue view_changed_;
+  TaskScope refresh_task_{volume_.get_loop()};
   TaskScope restore_tasks_;
   TaskScope request_tasks_;
 };

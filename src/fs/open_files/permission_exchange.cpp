@@ -46,7 +46,9 @@ Task<WatcherList> PermissionExchange::list_other_holders(InodeId id) {
   for (uint64_t epoch = 0; holders->empty() && id != kRootInode &&
                            std::exchange(epoch, volume_.view->epoch) != volume_.view->epoch;) {
     const NodeId master = find_master(id);
-    *holders = master == get_self() ? list_holders(id) : co_await client_.query_holders(master, id);
+    *holders = master == get_self() ? list_holders(id)
+                                    : (co_await client_.query_master(master, HolderQuery{id}))
+                                          .value_or(std::vector<NodeId>());
   }
   if (std::ranges::count(*holders, get_self()) == 0) {
     count_probe("fs.permissions_broadcast");

@@ -40,8 +40,8 @@ Task<> SizeExchange::publish_change(SizeChange change) {
     list_appenders_(change.update.file, change.skipped_nodes);
   }
   const bool reaches_all_watchers = change.skipped_nodes.empty();
-  co_await client_.send_request(change.update, std::move(change.watchers),
-                                std::move(change.skipped_nodes));
+  co_await relay_.send_update(change.update, std::move(change.watchers),
+                              std::move(change.skipped_nodes));
   if (const auto found = published_sizes_.find(change.update.file.number);
       found != published_sizes_.end() && reaches_all_watchers) {
     found->second = change.update.size.size;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fs/inode/inode_cache.h"
-#include "fs/open_files/watcher_client.h"
+#include "fs/open_files/size_relay.h"
 
 namespace rollfs {
 
@@ -23,8 +23,8 @@ class SizeExchange {
   // Appends to its argument the nodes whose next append to the file waits at this node.
   using AppenderLister = std::function<void(InodeId, std::vector<NodeId>&)>;
 
-  SizeExchange(Volume& volume, InodeCache& inodes, WatcherClient& client)
-      : volume_(volume), inodes_(inodes), client_(client), publications_(volume.get_loop()) {}
+  SizeExchange(Volume& volume, InodeCache& inodes, SizeRelay& relay)
+      : volume_(volume), inodes_(inodes), relay_(relay), publications_(volume.get_loop()) {}
 
   void set_appender_lister(AppenderLister lister) { list_appenders_ = std::move(lister); }
 
@@ -82,7 +82,7 @@ class SizeExchange {
 
   Volume& volume_;
   InodeCache& inodes_;
-  WatcherClient& client_;
+  SizeRelay& relay_;
   AppenderLister list_appenders_;
   // Of the open files that another node may have changed. Lacks a value until the first update if
   // the inode was not cached.

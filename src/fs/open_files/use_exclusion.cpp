@@ -1,6 +1,7 @@
 #include "fs/open_files/use_exclusion.h"
 
 #include "base/probe.h"
+#include "dlm/lock_watch.h"
 
 namespace rollfs {
 namespace {
@@ -16,6 +17,18 @@ bool is_executable(const InodeFields& fields) {
 
 LockMode get_lock_mode(ExclusiveUse use) {
   return use == ExclusiveUse::kExecute ? LockMode::kProtectedRead : LockMode::kConcurrentWrite;
+}
+
+// Replaces a list that can be incomplete by all other nodes. Their replies shorten it again.
+WatcherList complete_watchers(const Volume& volume, WatcherList watchers) {
+  if (watchers && watchers->size() == kMaxReaderWatcherCount) {
+    *watchers = volume.view->get_member_ids();
+    std::erase_if(*watchers, [&](NodeId node) { return node.slot == volume.slot; });
+    for (const PendingRecovery& recovery : volume.view->recoveries) {
+      watchers->push_back(recovery.id);
+    }
+  }
+  return watchers;
 }
 
 }  // namespace
@@ -50,8 +63,9 @@ Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
       CO_TRY(co_await volume_.lock(LockType::kExecution, id.number, get_lock_mode(use)));
   const UseQuery query{
       id, use == ExclusiveUse::kExecute ? ExclusiveUse::kWrite : ExclusiveUse::kExecute};
-  if (co_await client_.send_request(query, guard.get_watchers()) ||
-      (use == ExclusiveUse::kExecute && co_await client_.send_request(query, inode_watchers))) {
+  if (co_await client_.send_request(query, complete_watchers(volume_, guard.get_watchers())) ||
+      (use == ExclusiveUse::kExecute &&
+       co_await client_.send_request(query, complete_watchers(volume_, inode_watchers)))) {
     count_probe("fs.use_refused");
     co_return make_error(ETXTBSY);
   }

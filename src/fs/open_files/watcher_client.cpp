@@ -11,6 +11,9 @@ namespace {
 // upgrade, of this node, gives up waiting for the call.
 constexpr Duration kMinResendInterval = 60ms;
 constexpr Duration kMaxResendInterval = 250ms;
+// More silent watchers are presumably overloaded, which repetitions would make worse.
+constexpr size_t kMaxUpgradingCount = 4;
+constexpr Duration kBroadcastInterval = 2s;
 
 InodeId get_file(const OpenFileMessageBody& request) {
   return std::visit(
@@ -35,9 +38,10 @@ Task<bool> WatcherClient::send_request(OpenFileMessageBody request, WatcherList 
           .is_in_use;
 }
 
-Task<std::vector<NodeId>> WatcherClient::query_holders(NodeId master, InodeId file) {
-  co_return (
-      co_await run_request(HolderQuery{file}, std::make_shared<std::vector<NodeId>>(1, master), {}))
+Task<std::optional<std::vector<NodeId>>> WatcherClient::query_master(NodeId master,
+                                                                     OpenFileMessageBody request) {
+  co_return (co_await run_request(std::move(request),
+                                  std::make_shared<std::vector<NodeId>>(1, master), {}))
       .holders;
 }
 
@@ -50,23 +54,30 @@ Task<WatcherClient::RequestResult> WatcherClient::run_request(OpenFileMessageBod
   const ScopeExit finish_request([&] { pending_requests_.erase(id); });
   const WaitLedger::Entry wait = add_remote_wait(volume_, kWatcherRequestType, get_file(request));
   std::ranges::sort(skipped_nodes);
-  std::ranges::copy_if(*watchers, std::back_inserter(pending.awaited_nodes), [&](NodeId node) {
-    return !std::ranges::binary_search(skipped_nodes, node);
-  });
+  std::ranges::copy_if(
+      *watchers, std::inserter(pending.awaited_nodes, pending.awaited_nodes.end()),
+      [&](NodeId node) { return !std::ranges::binary_search(skipped_nodes, node); });
   pending.watchers = std::move(watchers);
   remove_departed_nodes(pending);
   // The shards of an unreachable master move long before its eviction.
   const auto is_obsolete = [&, epoch = volume_.view->epoch] {
-    return std::holds_alternative<HolderQuery>(request) && volume_.view->epoch != epoch;
+    return (std::holds_alternative<HolderQuery>(request) ||
+            std::holds_alternative<RelayRequest>(request)) &&
+           volume_.view->epoch != epoch;
   };
+  TimePoint next_broadcast_time;
   for (Duration interval = kMinResendInterval; !pending.awaited_nodes.empty() && !is_obsolete();
        interval = std::min(2 * interval, kMaxResendInterval)) {
-    const Bytes message = encode_open_file_message({volume_.view->active_version, id, request});
-    for (const NodeId node : pending.awaited_nodes) {
-      count_probe("fs.watcher_request_sent");
-      transport_.send(node, Channel::kOpenFile, message);
+    const TimePoint now = volume_.get_loop().get_time();
+    if (pending.awaited_nodes.size() <= kMaxUpgradingCount || now >= next_broadcast_time) {
+      next_broadcast_time = now + kBroadcastInterval;
+      const Bytes message = encode_open_file_message({volume_.view->active_version, id, request});
+      for (const NodeId node : pending.awaited_nodes) {
+        count_probe("fs.watcher_request_sent");
+        transport_.send(node, Channel::kOpenFile, message);
+      }
     }
-    co_await pending.answered.wait_until(volume_.get_loop().get_time() + interval);
+    co_await pending.answered.wait_until(now + interval);
   }
   co_return std::move(pending.result);
 }
@@ -74,7 +85,7 @@ Task<WatcherClient::RequestResult> WatcherClient::run_request(OpenFileMessageBod
 // A repeated request can be answered twice.
 void WatcherClient::accept_reply(NodeId sender, uint64_t request_id, WatcherReply reply) {
   const auto found = pending_requests_.find(request_id);
-  if (found == pending_requests_.end() || std::erase(found->second.awaited_nodes, sender) == 0) {
+  if (found == pending_requests_.end() || found->second.awaited_nodes.erase(sender) == 0) {
     return;
   }
   PendingRequest& request = found->second;

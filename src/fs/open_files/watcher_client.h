@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fs/open_files/open_file_codec.h"
 #include "fs/volume.h"
@@ -20,20 +21,20 @@ class WatcherClient {
   Task<bool> send_request(OpenFileMessageBody request, WatcherList watchers,
                           std::vector<NodeId> skipped_nodes = {});
   void accept_reply(NodeId sender, uint64_t request_id, WatcherReply reply);
-  // Returns the result of a HolderQuery, or no node if `master` does not answer before a new view.
-  Task<std::vector<NodeId>> query_holders(NodeId master, InodeId file);
+  // Returns the HolderList that answers `request`, or nothing if a new view comes first.
+  Task<std::optional<std::vector<NodeId>>> query_master(NodeId master, OpenFileMessageBody request);
   void accept_holders(NodeId sender, uint64_t request_id, HolderList holders);
   void handle_view_change();
 
  private:
   struct RequestResult {
     bool is_in_use = false;
-    std::vector<NodeId> holders;
+    std::optional<std::vector<NodeId>> holders;
   };
 
   struct PendingRequest {
     WatcherList watchers;
-    std::vector<NodeId> awaited_nodes;
+    std::set<NodeId> awaited_nodes;
     RequestResult result;
     WaitQueue answered;
   };
