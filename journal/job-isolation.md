@@ -40,10 +40,11 @@ The flood of 4 KiB reads lost a fifth of its rate. The rest of the tail is presu
 ## Mistakes
 
 - Replies that were paced to 8 GB/s admitted more writers than the window before the first one arrived, and one run had a p99 of 21 ms. They are paced to 3 GB/s.
+- The frame of a delayed write kept a reference to its data, which no counter showed. 256 writers took 285 MiB with `cache_size=64M`, instead of 113 MiB.
 - Uncached reads seemed to lose half of their rate. In the old version, the flood of writes had starved the creates of its own files, and empty files read quickly.
 
 ## Directories
 
 Pruning skipped directories, so 300,000 of them took 869 MiB with `cache_size=64M`. Each now counts as three files, which gives 103 MiB.
 The dentry of an absent name keeps its directory, and has no inode to prune. So all unused dentries are dropped when directories have exceeded
-1.5 times the limit for 2 s. With 10 s, a node that looked up one absent name in each still reached 201 MiB.
+1.5 times the limit for 2 s. A node that looks up one absent name in each then takes 100 MiB, against 201 MiB with 10 s.

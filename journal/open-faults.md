@@ -63,8 +63,11 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
-- With 100,000 open orphans, the first read after a crash of the daemon took 10 s, against a target of 8 s, and reading all took 36 s (one run, saturated CPUs).
+- With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 s (one run each).
   Each file gets a forced size update.
+- The resident size exceeds 1.4 times `cache_size` plus 64 MiB in two cases. 100,000 open files take 465 MiB at `256M`, and up to 766 MiB after a crash of the daemon.
+  256 large writes that start at once take 208 MiB at `64M`, since the request memory does not depend on that option.
+- Beside a flood of writes or creates, another job's p99 is [up to 8 times](job-isolation.md#results) its 0.4 ms, against a target of 5.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
@@ -217,8 +220,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - Above the capacity, the scratch p99 still rises steeply: to 0.16 to 0.73 s at 24,000 files/s in the other runs. Daemons that are
   [bound to CPUs](cpu-binding.md) lengthen the tail of a new cluster on one machine, and a real-time task on such a CPU
   delays calls by about 0.5 s, at most once in 30 s.
-- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with a node killed at 80% of
-  the capacity, and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
+- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with one of 64 nodes killed at 80% of
+  the capacity ([24 nodes](shorter-recoveries.md#a-kill-under-load)), and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
 - The daemons take 3.6 cores of user time at 12,750 files/s, against a budget of 2.5 at 10,000. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).

@@ -41,6 +41,24 @@ A host that falls silent during a pause still adds its timeout.
 
 Both have about 1 s of margin, so their tests run in the simulator: `DiskStallTest` and `IsolationTest`.
 
+## A kill under load
+
+One of 24 nodes on 12 cores was killed under the main job with `--scale 0.375`, once at 3,500 and once at 4,400 scratch files per second. The others
+completed at least 98% of their operations in every second. The machine was busy, so the p99 exceeded 25 ms at both rates, and its capacity is unknown.
+`scripts/measure-kill-under-load.sh` repeats that.
+
+Calls waited for two shared logs that the dead node had locked, and for one of its pending names. A lookup of that name keeps the kernel's lock on
+the directory, so it presumably delays the creates of its own node there.
+
+## A restart with 100,000 open files
+
+Each file queues a forced size update, and each of those polled its job every 200 ms, which took about half of the event loop. On saturated CPUs, a backoff
+for queued jobs brought the first read from 13.8 s to 10.1 s. On less busy ones it takes 7.7 s, of which about 4 s are the wait for the old lease.
+Restoring 2,048 references at once instead of 256 gained nothing.
+
+The comparison of permissions had also taken a new reference to each file, which refreshed its size again. Both changes together brought the time
+for reading all files from 103 s to 28 s. These are single runs.
+
 ## Not built
 
 A shorter silence timeout during a recovery would save 2 s for each further coordinator that pauses, since its lease must end anyway. It would also
