@@ -52,7 +52,8 @@ The first `open` for reading waits for the replies that `ReplyTracker` already f
 
 ## What remains
 
-- A `sendfile` that is preempted between taking the last page and reading the size can return zeros ([limits](../docs/limits.md#data)).
+- A `sendfile` that is preempted between taking the last page and reading the size can return zeros. `filemap_splice_read` checks the page
+  no second time, and `fuse_notify_store` raises the size before it could fill it. No run has shown that.
 - A READ with data that a caller would zero fails after 1 s if that caller waits for its page. After an extending truncation, the kernel's stack shows
   whether the `statx` has zeroed already, and the truncation either waits for it or queues behind it on the page. But `__filemap_get_folio` starts over
   if the page was dropped meanwhile, so the `statx` can outlast the truncation: `extension_fails_page_read.py` stalled so in 1 of 5 runs of 15 s on a loaded machine.

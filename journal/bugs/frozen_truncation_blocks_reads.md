@@ -11,7 +11,7 @@
 `fuse_do_setattr` waits for the reply, so the write-backs need one. Success would change the frozen volume, and
 an error would fail a correct job to shorten a wait. Releasing the lock without the stores gives stale reads.
 `FUSE_NOTIFY_RETRIEVE` could copy the pages, but only a blocked thread for each dirty page would stop further
-stores. The wait ends at the thaw or the timeout of the freeze.
+stores. Serving no writable page during a freeze would block loads instead. The wait ends at the thaw or the timeout of the freeze.
 
 **Cost.** None.
 

@@ -1,7 +1,7 @@
 """No cached page keeps zeros after an append has taken its offset before a remote truncation.
 
 Three nodes append and copy, and one of them truncates. A single sendfile can see zeros if the
-kernel preempts it (docs/limits.md), so only those count that an immediate repetition sees too.
+kernel preempts it, so only those count that an immediate repetition sees too.
 """
 
 import multiprocessing

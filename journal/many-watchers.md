@@ -1,0 +1,38 @@
+# Costs of a file that every node has open
+
+## Problem
+
+Each writer sent its size to every watcher, so N writers needed N^2 connections, each with its own probes. Every watcher then read a
+smaller size under a PR grant that listed N watchers. Slow watchers got the request again every 60 to 250 ms, and each view that finished
+a recovery made every node read all its open files again.
+
+## Options
+
+| Cost | Option | Verdict |
+|---|---|---|
+| Connections | The master of the inode lock relays an update to more than 8 watchers | Chosen. It adds one round trip |
+| Messages | The relay keeps one update in flight per file, and merges the others | Rejected. A watcher needs the lock to lower its size, and the next sender can keep that pinned until its own update is answered. The write server already merges appends |
+| Repetitions | Repeat only after an upgrade of the watcher | Replaced by a simpler rule that also works under protocol 1.2: repeat early only if at most 4 are silent |
+| Lists in grants | Send the changes of the list | Rejected. The master would need state for each former holder |
+| | List at most 16 in a PR grant | Chosen. Only the check of `ETXTBSY` uses that list, and it then asks all nodes |
+| Refreshes | Finish all recoveries in one view | Rejected. The slowest replay would hold the locks of all |
+| | Refresh when the last recovery ends, or after 10 s | Chosen. The call whose size is missing has never returned |
+| Slot headers | Read only the runs of unchecked slots | Chosen. It has no test of its count |
+
+## Result
+
+160 daemons on 12 cores of a busy machine, one run each. Every node has the file open with `O_RDWR`, each appends once, and six then shrink it.
+The CPU time is that of all daemons, less their idle time. The changes were not measured separately.
+
+| | Before | After |
+|---|---|---|
+| Sockets | 26,558 | 7,528 |
+| CPU time per append | 100 ms | 57 ms |
+| CPU time per `ftruncate` | 1,211 ms | 336 ms |
+| Duration of an `ftruncate` | 281 ms | 250 ms |
+
+## What remains
+
+- Watchers with `O_RDWR` lower their sizes in turn, because each takes the lock in EX.
+- The master scans all holders at each release, and the coordinator ranks all members for each backup in each view.
+- Each node with overdue calls scans the logs of all failed nodes. SCSI fencing preempts itself once per victim, and N NVMe hosts join with N^2 commands.
