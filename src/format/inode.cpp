@@ -19,9 +19,10 @@ constexpr uint32_t kFlagSystemFile = 1U << 6;
 constexpr uint32_t kFlagDefersData = 1U << 7;
 constexpr uint32_t kFlagSealed = 1U << 10;
 constexpr uint32_t kFlagSealsOnClose = 1U << 11;
-constexpr uint32_t kFlagQuotaPhase = 1U << 12;
+constexpr uint32_t kFlagProjectRoot = 1U << 12;
 constexpr uint32_t kFlagRemovedLink = 1U << 13;
 constexpr uint32_t kFlagTemporary = 1U << 14;
+constexpr uint32_t kFlagZerosPastEnd = 1U << 15;
 constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
 constexpr uint32_t kDataLossShift = 8;
 constexpr uint32_t kDataLossMask = 3;
@@ -100,11 +101,12 @@ uint32_t encode_flags(const InodeFields& fields) {
   if (fields.has_format_2) {
     flags |= kFlagFormat2 | (fields.is_system_file ? kFlagSystemFile : 0) |
              (fields.first_deferred_block ? kFlagDefersData : 0) |
+             (fields.has_zeros_past_end ? kFlagZerosPastEnd : 0) |
              (fields.is_sealed ? kFlagSealed : 0) |
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
              (fields.is_temporary ? kFlagTemporary : 0) |
              (fields.seals_on_close ? kFlagSealsOnClose : 0) |
-             (fields.quota_phase ? kFlagQuotaPhase : 0);
+             (fields.is_project_root ? kFlagProjectRoot : 0);
   }
   return flags;
 }
@@ -123,9 +125,10 @@ void decode_extension(const DiskInodeExtension& extension, uint32_t flags, Inode
   fields.is_system_file = (flags & kFlagSystemFile) != 0;
   fields.has_removed_link = (flags & kFlagRemovedLink) != 0;
   fields.is_temporary = (flags & kFlagTemporary) != 0;
+  fields.has_zeros_past_end = (flags & kFlagZerosPastEnd) != 0;
   fields.is_sealed = (flags & kFlagSealed) != 0;
   fields.seals_on_close = (flags & kFlagSealsOnClose) != 0;
-  fields.quota_phase = (flags & kFlagQuotaPhase) != 0;
+  fields.is_project_root = (flags & kFlagProjectRoot) != 0;
   fields.write_intent = extension.write_intent;
   fields.xattr_checksum = extension.xattr_checksum;
   fields.project_id = extension.project_id;

@@ -64,10 +64,10 @@ struct InodeFields {
 
   // The record has the layout of format 2. Otherwise it stores none of the following fields.
   bool has_format_2 = false;
-  bool is_system_file = false;  // The superblock names it, and no directory.
-  bool is_sealed = false;       // The data and the size never change again.
-  bool seals_on_close = false;  // Also in a directory, for its new files.
-  bool quota_phase = false;     // Alternates with each recount of the quotas.
+  bool is_system_file = false;   // The superblock names it, and no directory.
+  bool is_sealed = false;        // The data and the size never change again.
+  bool seals_on_close = false;   // Also in a directory, for its new files.
+  bool is_project_root = false;  // A directory that does not share the project of its parent.
   // Regular files only. The mount that may have writable pages of the file, or 0.
   uint32_t write_intent = 0;
   uint32_t data_version = 0;    // Regular files only. Each change of the data raises it. It wraps.
@@ -75,7 +75,8 @@ struct InodeFields {
   uint32_t project_id = 0;
   // Except in a directory: the directory of the last create, link or rename, or 0 if unknown.
   RecordNumber last_parent = 0;
-  bool has_removed_link = false;  // Otherwise `last_parent` certainly has a name of the file.
+  bool has_zeros_past_end = false;  // Written extents past `size` may exist, and hold zeros.
+  bool has_removed_link = false;    // Otherwise `last_parent` certainly has a name of the file.
   // A slot table still has the orphan entry from its creation by O_TMPFILE, also if it has a link.
   bool is_temporary = false;
   // Regular files only. A node may have acknowledged data from this block on without a commit.

@@ -57,7 +57,7 @@ void match_fields_to_extents(InodeContents& contents) {
     contents.corrections.emplace_back("removed extents that it cannot have");
   }
   if (const uint64_t end = find_data_end(extents);
-      end > divide_rounding_up(fields.size, kBlockSize)) {
+      !fields.has_zeros_past_end && end > divide_rounding_up(fields.size, kBlockSize)) {
     fields.size = end * kBlockSize;
     contents.corrections.push_back(fmt::format("extended the size to {} bytes", fields.size));
   }

@@ -1,4 +1,5 @@
 // fallocate() reserves: its blocks count as used, survive a crash, and take writes from any node.
+#include "fs/inode/extent_tree.h"
 #include "fs/space_fixture.h"
 #include "rpc/protocol_version.h"
 
@@ -162,10 +163,39 @@ TEST_P(PreallocationTest, HolesThatAreReservedForAMappingCountAsUsed) {
   ASSERT_OK(node.run_task(filesystem.reserve_range(file_, 0, kMiB)));
   ASSERT_OK(node.write_data(file_, 0, "x"));
   cluster_->advance_clock(1s);
-  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (kMiB / kBlockSize));
+  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (kMiB / kBlockSize) - ExtentTree::count_max_added_nodes((kMiB / kBlockSize) - 1, 1));
   filesystem.unpin_file(file_);
   cluster_->advance_clock(1s);
   EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - 1);
+}
+
+// Appends leave each leaf full, so each store splits one.
+TEST_P(PreallocationTest, ScatteredStoresToMappedHolesLeaveTheReserve) {
+  constexpr uint64_t kHoleCount = 10;
+  constexpr uint64_t kStride = 4 * kMiB;
+  create_file();
+  SimulatedNode& node = get_node(0);
+  for (uint64_t offset = 0; offset < kHoleCount * kStride; offset += kMiB) {
+    const uint64_t hole_size = offset % kStride == kMiB ? 8 * kBlockSize : 0;
+    ASSERT_OK(write_range(0, offset + hole_size, kMiB - hole_size));
+  }
+  Filesystem& filesystem = node.get_mount().get_filesystem();
+  ASSERT_OK(node.run_task(filesystem.pin_file(file_)));
+  for (uint64_t index = 0; index < kHoleCount; ++index) {
+    ASSERT_OK(node.run_task(filesystem.reserve_range(file_, (index * kStride) + kMiB, 2 * kBlockSize)));
+  }
+  constexpr uint64_t kSpareBlockCount = 12;
+  ASSERT_OK(node.write_file("/spare", std::string(kSpareBlockCount * kBlockSize, 's')));
+  fill_volume(1);
+  for (uint64_t index = 0; index < kHoleCount; ++index) {
+    ASSERT_OK(write_range(0, (index * kStride) + kMiB, 2 * kBlockSize));
+  }
+  filesystem.unpin_file(file_);
+  // These blocks would first refill the reserve.
+  ASSERT_OK(node.truncate_file(require_value(node.open_file("/spare")), 0));
+  cluster_->advance_clock(1s);
+  EXPECT_GE(get_free_space(1).block_count, kSpareBlockCount);
+  EXPECT_TRUE(matches_model(2));
 }
 
 TEST_P(PreallocationTest, HugeRangeWritesOnlyItsBitmaps) {

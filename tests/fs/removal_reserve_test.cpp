@@ -20,12 +20,20 @@ class RemovalReserveTest : public SeededFilesystemTest {
 
   // Each punch rewrites one block elsewhere, so the file outgrows the extents of its inode.
   Result<> punch_small_holes(SimulatedNode& node, uint64_t file_index) {
+    return zero_ranges(node, file_index, {.offset = 100, .size = 10, .zeroes_data = true});
+  }
+
+  // Applies `change` relative to every second block, and verifies the content.
+  Result<> zero_ranges(SimulatedNode& node, uint64_t file_index, RangeChange change) {
+    std::string expected = generate_data(kFileBlockCount * kBlockSize, GetParam());
     const InodeId id = require_value(node.open_file(fmt::format("/files/{}", file_index)));
     Result<> result;
-    for (uint64_t block = 1; result && block < kFileBlockCount; block += 2) {
-      result = node.run_task(node.get_mount().change_range(
-          id, {.offset = (block * kBlockSize) + 100, .size = 10, .zeroes_data = true}));
+    for (change.offset += kBlockSize; result && change.offset + change.size <= expected.size();
+         change.offset += 2 * kBlockSize) {
+      result = node.run_task(node.get_mount().change_range(id, change));
+      expected.replace(change.offset, change.size, change.size, '\0');
     }
+    EXPECT_TRUE(has_content(node.read_file(fmt::format("/files/{}", file_index)), expected));
     node.close_file(id);
     return result;
   }
@@ -43,13 +51,13 @@ TEST_P(RemovalReserveTest, VolumeCanBeEmptiedAfterPunchesHaveRunOutOfSpace) {
   while (result && punched_count < file_count_) {
     result = punch_small_holes(get_node(GetParam() % 2), punched_count++);
   }
-  EXPECT_EQ(get_error_code(result), ENOSPC);
-  EXPECT_GT(punched_count, 100);
+  EXPECT_OK(result);
+  EXPECT_GT(probes_.get_count("fs.block_zeroed_in_place"), 100);
   // A truncation within a block also rewrites it.
   for (uint64_t index = 0; index < file_count_; ++index) {
     SimulatedNode& node = get_node(index % 2);
     const InodeId id = require_value(node.open_file(fmt::format("/files/{}", index)));
-    std::ignore = node.truncate_file(id, (kFileBlockCount * kBlockSize) - 1);
+    ASSERT_OK(node.truncate_file(id, (kFileBlockCount * kBlockSize) - 1));
     node.close_file(id);
   }
 
@@ -63,11 +71,25 @@ TEST_P(RemovalReserveTest, VolumeCanBeEmptiedAfterPunchesHaveRunOutOfSpace) {
 TEST_P(RemovalReserveTest, TruncationWithinABlockSucceedsAfterPunchesHaveRunOutOfSpace) {
   fill_volume();
   SimulatedNode& node = get_node(0);
-  for (uint64_t index = 0; punch_small_holes(node, index); ++index) {
+  for (uint64_t index = 0; probes_.get_count("fs.block_zeroed_in_place") == 0; ++index) {
+    ASSERT_OK(punch_small_holes(node, index));
   }
   const InodeId id = require_value(node.open_file(fmt::format("/files/{}", file_count_ - 1)));
   EXPECT_OK(node.truncate_file(id, (kFileBlockCount * kBlockSize) - 1));
   EXPECT_OK(node.truncate_file(id, 1));
+}
+
+TEST_P(RemovalReserveTest, ZeroingSucceedsWithoutAnyFreeExtentNode) {
+  fill_volume();
+  const std::array<RangeChange, 3> changes{
+      {{.offset = kBlockSize - 5, .size = 10, .zeroes_data = true},
+       {.size = kBlockSize, .allocates_space = true, .zeroes_data = true},
+       {.offset = kBlockSize - 5, .size = kBlockSize + 10, .allocates_space = true, .zeroes_data = true}}};
+  for (uint64_t index = 0; index < file_count_; ++index) {
+    ASSERT_OK(zero_ranges(get_node(index / 100 % 2), index, changes.at(index % changes.size())));
+  }
+  EXPECT_GT(probes_.get_count("fs.block_zeroed_in_place"), 0);
+  EXPECT_GT(probes_.get_count("fs.write_on_full_volume"), 0);
 }
 
 }  // namespace

@@ -466,6 +466,7 @@ void ExtentTree::normalize_child(Node& parent, size_t index, bool is_append) {
     sibling->children = take_tail(child.children, extents.size());
   }
   mark_changed(*sibling);
+  ++added_node_count_;
   parent.content.extents.emplace(parent.content.extents.begin() + offset + 1);
   parent.children.insert(parent.children.begin() + offset + 1, std::move(sibling));
   normalize_child(parent, index + 1, is_append);
@@ -482,6 +483,7 @@ void ExtentTree::normalize_root() {
     child->children = std::exchange(root_.children, {});
     root_.content = {static_cast<uint16_t>(child->content.level + 1), {Extent{}}};
     mark_changed(*child);
+    ++added_node_count_;
     root_.children.push_back(std::move(child));
     normalize_child(root_, 0);
   }

@@ -22,6 +22,14 @@ class ExtentTree {
   // Each block can become an extent, of which a leaf has at least 84 after a split.
   static constexpr uint64_t kMinBlocksPerNode = 64;
 
+  // Returns an upper bound of the nodes that writing `block_count` scattered blocks adds to a file
+  // with `mapped_count` blocks. Each can become an extent, and split a leaf and its parent.
+  static uint64_t count_max_added_nodes(uint64_t block_count, uint64_t mapped_count) {
+    return block_count == 0 ? 0
+                            : 1 + (block_count / kMinBlocksPerNode) +
+                                  std::min(2 * block_count, mapped_count / kMinBlocksPerNode);
+  }
+
   ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode, ExtentNode root);
 
   // For a file only.
@@ -41,6 +49,8 @@ class ExtentTree {
   [[nodiscard]] Extents find(uint64_t begin, uint64_t end) const;
   // 0 if the root is the only leaf.
   [[nodiscard]] uint16_t get_root_level() const { return root_.content.level; }
+  // Counts each node that replace() has added.
+  [[nodiscard]] uint64_t get_added_node_count() const { return added_node_count_; }
   // True if the loaded leaf of `key` can take `count` more extents without a further node.
   [[nodiscard]] bool has_leaf_capacity(uint64_t key, size_t count) const;
   // Replaces the mappings of the range with `inserted`, which lie within it, and returns the old
@@ -117,6 +127,7 @@ class ExtentTree {
   // False once a change has met a leaf that a release before 1.2.1 filled without a spare entry.
   // Truncations and overwrites have no block to split such a leaf.
   bool keeps_spare_entries_ = true;
+  uint64_t added_node_count_ = 0;
   Node root_;
 };
 

@@ -26,6 +26,10 @@ bool has_journaled_block(const Inode& inode, uint64_t begin, uint64_t end) {
   return inode.journaled_blocks.lower_bound(begin) != inode.journaled_blocks.lower_bound(end);
 }
 
+Reservation take_reserved_holes(const Inode& inode, const BlockLayout& layout) {
+  return inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
+}
+
 uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
   return layout.hole_count -
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
@@ -70,12 +74,13 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
   HoleReservation& reserved = *inode.hole_reservation;
   // release_blocks() can run during the wait.
   Reservation reservation;
-  while (reservation.get_count() < reserved.count_missing(layout)) {
+  const uint64_t mapped_count = inode.get_fields().block_count;
+  reserved.release_nodes(inode.extents, mapped_count);
+  while (reservation.get_count() < reserved.count_missing(layout, mapped_count)) {
     reservation.merge(CO_TRY(co_await space_.reserve(
-        reserved.count_missing(layout) - reservation.get_count(), SpacePriority::kGrowth)));
+        reserved.count_missing(layout, mapped_count) - reservation.get_count(), SpacePriority::kGrowth)));
   }
-  reserved_hole_count_ += count_unreserved_holes(inode, layout);
-  reserved.add_holes(layout, std::move(reservation));
+  reserved.add_holes(layout, mapped_count, std::move(reservation));
   update_dirty_reservation(inode);
   co_return {};
 }
@@ -83,13 +88,6 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
 void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   take_reserved_holes(inode, {.holes = {{begin, end}}});
   update_dirty_reservation(inode);
-}
-
-Reservation FileData::take_reserved_holes(Inode& inode, const BlockLayout& layout) {
-  Reservation taken =
-      inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
-  reserved_hole_count_ -= taken.get_count();
-  return taken;
 }
 
 // Dirty data keeps its blocks in the pool, where each fragment takes an entry of the slot table. It
@@ -279,13 +277,9 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
                    reservation, options);
     }
     const Extent part = extent.clip_to(first_block, end_block);
-    const Buffer part_data = slice_blocks(data, part.key - first_block, part.length);
-    for (const Extent& original :
-         stage_and_map_blocks(inode, part.key, part_data, reservation, options)) {
-      overwrite.parts.push_back(
-          {original.key, slice_blocks(data, original.key - first_block, original.length),
-           space_.get_blocks().free_and_withhold({original.value, original.length})});
-    }
+    stage_in_borrowed_blocks(
+        inode, {part.key, slice_blocks(data, part.key - first_block, part.length)}, options,
+        overwrite);
   }
   for (const BlockInterval& hole : layout.holes) {
     stage_blocks(inode, hole.begin,
@@ -295,12 +289,27 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   co_return overwrite;
 }
 
-// Writes zeros to the whole unwritten extents that overlap the range, up to the end of the file,
-// which adds no extent.
+// `run` lies within one extent.
+void FileData::stage_in_borrowed_blocks(Inode& inode, const FileCache::Run& run, StagingOptions options,
+                                        InPlaceOverwrite& overwrite) {
+  for (const Extent& original : stage_and_map_blocks(inode, run.first_block, run.data,
+                                                     overwrite.borrowed.reservation, options)) {
+    overwrite.parts.push_back(
+        {original.key, slice_blocks(run.data, original.key - run.first_block, original.length),
+         space_.get_blocks().free_and_withhold({original.value, original.length})});
+  }
+}
+
+// Writes zeros to the whole unwritten extents that overlap the range, which adds no extent. It
+// stops at the end of the file, unless the leaf has no entry for that split, as one of 1.2.0 can.
 Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end) {
   const uint64_t file_end = divide_rounding_up(inode.get_fields().size, kBlockSize);
   for (const Extent& extent : inode.extents.find(begin, end)) {
-    const uint64_t extent_end = extent.is_unwritten ? std::min(extent.get_end(), file_end) : 0;
+    if (!extent.is_unwritten) {
+      continue;
+    }
+    const bool can_split = !volume_.has_format_2() || inode.extents.has_leaf_capacity(extent.key, 0);
+    const uint64_t extent_end = can_split ? std::min(extent.get_end(), file_end) : extent.get_end();
     for (uint64_t block = extent.key; block < extent_end; block += kChunkBlockCount) {
       count_probe("fs.unwritten_extent_filled");
       const uint64_t count = std::min(kChunkBlockCount, extent_end - block);
@@ -314,6 +323,7 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
       stage_blocks(inode, block, Buffer::copy_from({}, count * kBlockSize), reservation,
                    {.omits_checksums = true});
       inode.extents.merge_nodes(block, block + count);
+      inode.modify_fields().has_zeros_past_end |= block + count > file_end;
       reservation = {};
       CO_TRY(co_await volume_.log.commit());
       cache_.evict_excess();

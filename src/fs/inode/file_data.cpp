@@ -6,8 +6,8 @@
 #include "base/probe.h"
 #include "format/extent_root.h"
 #include "fs/inode/block_reader.h"
+#include "fs/inode/hole_reservation.h"
 #include "fs/inode/privileges.h"
-#include "fs/inode/removal_priority.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
@@ -30,16 +30,13 @@ void trim_buffers(BufferList& buffers, size_t head_size, size_t size) {
   }
 }
 
-// Returns an upper bound of the extent nodes that the write-back of `inode` adds. Each dirty block
-// can become an extent, and can split one existing leaf.
+// Returns an upper bound of the extent nodes that the write-back of `inode` adds.
 uint64_t count_write_back_nodes(const Inode& inode, const Superblock& superblock) {
   const uint64_t dirty_count = inode.data.get_dirty_block_count();
   const uint64_t mapped_count = inode.get_fields().block_count;
-  if (dirty_count == 0 || dirty_count + mapped_count <= get_min_inode_root_capacity(superblock)) {
-    return 0;
-  }
-  return 1 + (dirty_count / ExtentTree::kMinBlocksPerNode) +
-         std::min(2 * dirty_count, mapped_count / ExtentTree::kMinBlocksPerNode);
+  return dirty_count + mapped_count <= get_min_inode_root_capacity(superblock)
+             ? 0
+             : ExtentTree::count_max_added_nodes(dirty_count, mapped_count);
 }
 
 Result<> check_has_data(const Inode& inode) {
@@ -450,6 +447,10 @@ Task<Result<>> FileData::commit_write(Inode& inode) {
 void FileData::update_dirty_reservation(Inode& inode) {
   inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count() +
                                     count_write_back_nodes(inode, volume_.superblock));
+  if (inode.hole_reservation) {
+    inode.hole_reservation->release_nodes(inode.extents, inode.get_fields().block_count);
+    reserved_hole_count_ += inode.hole_reservation->take_count_change();
+  }
   const uint64_t count = cache_.get_dirty_block_count() + reserved_hole_count_;
   if (table_.get_header().cached_block_count != count) {
     table_.modify_header().cached_block_count = count;
@@ -508,7 +509,7 @@ Task<Result<>> FileData::discard_dirty_data(InodeId id) {
   co_return {};
 }
 
-Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
+Task<Result<InPlaceOverwrite>> FileData::resize(Inode& inode, uint64_t size) {
   CO_TRY(check_has_data(inode));
   if (size > kMaxFileSize) {
     co_return make_error(EFBIG);
@@ -516,7 +517,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   // Only a truncation to size 0 can remove a damaged extent node, and it supersedes any other.
   if (const Result<> result = co_await finish_truncation(inode);
       !result && (size > 0 || result.error().code != kErrorCorrupt)) {
-    co_return result;
+    co_return Failure(result.error());
   }
   const bool is_shrinking = size < inode.get_fields().size;
   CO_TRY(co_await write_back(inode));
@@ -529,10 +530,11 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
   } else if (is_shrinking) {
     last_block = CO_TRY(co_await copy_with_zeros(inode, size, round_up(size, kBlockSize) - size));
   }
+  InPlaceOverwrite overwrite;
   if (!last_block.empty()) {
-    const SpacePriority priority = CO_TRY(co_await choose_removal_priority(
-        inode, size, round_up(inode.get_fields().size, kBlockSize), /*keeps_blocks=*/false));
-    CO_TRY(co_await put_blocks(inode, size / kBlockSize, std::move(last_block), priority));
+    std::vector<FileCache::Run> blocks{{size / kBlockSize, std::move(last_block)}};
+    overwrite = CO_TRY(co_await stage_zeroed_blocks(inode, std::move(blocks), size,
+                                                    round_up(inode.get_fields().size, kBlockSize)));
   } else {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
   }
@@ -549,7 +551,7 @@ Task<Result<>> FileData::resize(Inode& inode, uint64_t size) {
     fields.has_extents_past_end = true;
     list_truncation(inode.get_id());
   }
-  co_return {};
+  co_return overwrite;
 }
 
 void FileData::list_truncation(InodeId id) {
@@ -565,8 +567,12 @@ Task<Result<>> FileData::finish_truncation(Inode& inode) {
   return is_unfinished ? free_unmapped_extents(inode) : Result<>();
 }
 
-Task<> FileData::try_finish_truncation(Inode& inode) {
-  if (const Result<> result = co_await finish_truncation(inode); !result) {
+Task<> FileData::try_finish_truncation(Inode& inode, InPlaceOverwrite overwrite) {
+  Result<> result = co_await finish_overwrite(inode, std::move(overwrite));
+  if (result) {
+    result = co_await finish_truncation(inode);
+  }
+  if (!result) {
     log_warning("cannot free the removed blocks of inode {} yet: {}", inode.get_id().number,
                 result.error().to_string());
   }

@@ -93,13 +93,13 @@ class FileData : private LockHooks {
   Task<Result<>> reserve_blocks(Inode& inode, uint64_t begin, uint64_t end);
   void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
-  // caller then calls try_finish_truncation().
-  Task<Result<>> resize(Inode& inode, uint64_t size);
+  // caller then passes the result to try_finish_truncation().
+  Task<Result<InPlaceOverwrite>> resize(Inode& inode, uint64_t size);
   // Frees the extents past the end of the file and in its unfinished hole, in transactions of
   // bounded size.
   Task<Result<>> finish_truncation(Inode& inode);
   // The same, after a change that has taken effect. A failure leaves the rest to the next change.
-  Task<> try_finish_truncation(Inode& inode);
+  Task<> try_finish_truncation(Inode& inode, InPlaceOverwrite overwrite);
   // Sets the size to 0 and frees every extent. For an orphan, which the slot table already lists.
   Task<Result<>> remove_all_data(Inode& inode);
   // Writes the content of a new, empty inode. `reservation` covers its blocks.
@@ -160,7 +160,8 @@ class FileData : private LockHooks {
                                                           Buffer data);
   Task<Result<>> move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts);
   Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
-  Reservation take_reserved_holes(Inode& inode, const BlockLayout& layout);
+  void stage_in_borrowed_blocks(Inode& inode, const FileCache::Run& run, StagingOptions options,
+ InPlaceOverwrite& overwrite);
   void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation,
                     StagingOptions options = {});
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
@@ -179,7 +180,9 @@ class FileData : private LockHooks {
   // file_ranges.cpp
   Task<Result<>> preallocate(Inode& inode, const RangeChange& change);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end);
-  Task<Result<>> start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks);
+  Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks);
+  Task<Result<InPlaceOverwrite>> stage_zeroed_blocks(Inode& inode, std::vector<FileCache::Run> blocks, uint64_t freed_begin, uint64_t freed_end);
+  Task<Result<Reservation>> prepare_zeroing(Inode& inode, Extents& extents, uint64_t begin, uint64_t end);
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
   Task<Result<>> finish_hole(Inode& inode);
 
@@ -196,7 +199,7 @@ class FileData : private LockHooks {
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
   std::map<InodeId, LockPin> pins_;
   std::set<InodeId> shared_pins_;     // Those of `pins_` that only pin_size() has requested.
-  uint64_t reserved_hole_count_ = 0;  // In blocks, of all files.
+  uint64_t reserved_hole_count_ = 0;  // In blocks, of all files, with their extent nodes.
   ScratchJournal journal_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};

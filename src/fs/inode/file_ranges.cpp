@@ -6,7 +6,6 @@
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
 #include "fs/inode/privileges.h"
-#include "fs/inode/removal_priority.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -17,6 +16,7 @@ constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxAllocationExtentCount = 64;
 // A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
 constexpr size_t kMaxSplitExtentCount = 4;
+constexpr uint64_t kMaxOverwrittenBlockCount = Filesystem::kMaxTransferSize / kBlockSize;
 
 // Returns the first block from `block` on that has a written extent, or ExtentTree::kEndKey.
 Task<Result<uint64_t>> find_data_block(ExtentTree& tree, uint64_t block) {
@@ -106,8 +106,9 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
   CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
+  InPlaceOverwrite overwrite;
   if (change.zeroes_data && (change.offset < old_size || inode->get_fields().block_count > 0)) {
-    CO_TRY(co_await start_hole(*inode, change.offset,
+    overwrite = CO_TRY(co_await start_hole(*inode, change.offset,
                                end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
                                change.allocates_space));
   } else {
@@ -123,7 +124,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
     inode->raise_data_version();
   }
 
-  co_await try_finish_truncation(*inode);
+  co_await try_finish_truncation(*inode, std::move(overwrite));
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
     inode->record_pending_commit();
@@ -175,28 +176,72 @@ Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64
   co_return {};
 }
 
-// Only an operation that can add an extent node without freeing a block consumes the reserve.
-Task<Result<SpacePriority>> choose_removal_priority(Inode& inode, uint64_t begin, uint64_t end,
-                                                    bool keeps_blocks) {
-  if (!keeps_blocks) {
-    const Extents freed = CO_TRY(co_await load_overlapping_extents(
-        inode.extents, divide_rounding_up(begin, kBlockSize), end / kBlockSize));
-    if (!freed.empty()) {
-      co_return SpacePriority::kRemoval;
+// Replaces single written blocks in its last step, for an operation that frees the whole blocks
+// among the bytes [freed_begin, freed_end). If that would take an extent node from a low reserve
+// and free nothing, it overwrites them in place.
+Task<Result<InPlaceOverwrite>> FileData::stage_zeroed_blocks(Inode& inode,
+                                                             std::vector<FileCache::Run> blocks,
+                                                             uint64_t freed_begin, uint64_t freed_end) {
+  const Extents freed = CO_TRY(co_await load_overlapping_extents(
+      inode.extents, divide_rounding_up(freed_begin, kBlockSize), freed_end / kBlockSize));
+  SpacePriority priority = SpacePriority::kRemoval;
+  for (const auto& [block, data] : blocks) {
+    CO_TRY(co_await inode.extents.load(block - std::min<uint64_t>(block, 1), block + 1));
+    if (freed.empty() && !inode.extents.has_leaf_capacity(block, kMaxSplitExtentCount)) {
+      priority = SpacePriority::kPartialRemoval;
     }
   }
-  for (const uint64_t block : {begin / kBlockSize, (end - 1) / kBlockSize}) {
-    CO_TRY(co_await inode.extents.load(block, block + 1));
-    if (!inode.extents.has_leaf_capacity(block, kMaxSplitExtentCount)) {
-      co_return SpacePriority::kPartialRemoval;
+  InPlaceOverwrite overwrite;
+  Result<Reservation> result = co_await space_.reserve(blocks.size(), priority);
+  if (result || result.error().code != ENOSPC || priority == SpacePriority::kRemoval ||
+      volume_.superblock.has_shared_blocks) {
+    Reservation reservation = CO_TRY(std::move(result));
+    for (auto& [block, data] : blocks) {
+      stage_blocks(inode, block, std::move(data), reservation);
     }
+    co_return overwrite;
   }
-  co_return SpacePriority::kRemoval;
+  overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(blocks.size()));
+  count_probe("fs.block_zeroed_in_place");
+  for (const FileCache::Run& run : blocks) {
+    const Extent extent = inode.extents.find(run.first_block, run.first_block + 1).front();
+    stage_in_borrowed_blocks(inode, run, {.omits_checksums = extent.checksums.empty()}, overwrite);
+  }
+  co_return overwrite;
+}
+
+// Reserves for making the blocks [begin, end) of `extents` unwritten. If their leaf would take a
+// node from a low reserve, it overwrites the extents that the range covers in part with zeros.
+// It then leaves only the others in `extents`.
+Task<Result<Reservation>> FileData::prepare_zeroing(Inode& inode, Extents& extents, uint64_t begin,
+                                                    uint64_t end) {
+  const auto is_partial = [=](const Extent& extent) {
+    return !extent.is_unwritten && (extent.key < begin || extent.get_end() > end);
+  };
+  if (std::ranges::any_of(extents, is_partial) && !volume_.superblock.has_shared_blocks &&
+      !inode.extents.has_leaf_capacity(extents.front().key, kMaxSplitExtentCount)) {
+    Result<Reservation> reservation = co_await space_.reserve(0, SpacePriority::kPartialRemoval);
+    if (reservation || reservation.error().code != ENOSPC) {
+      co_return reservation;
+    }
+    for (const Extent& extent : extents) {
+      const Extent part = extent.clip_to(begin, end);
+      for (uint64_t block = part.key; is_partial(extent) && block < part.get_end();
+           block += kMaxOverwrittenBlockCount) {
+        const uint64_t count = std::min(kMaxOverwrittenBlockCount, part.get_end() - block);
+        InPlaceOverwrite overwrite = CO_TRY(co_await overwrite_on_full_volume(
+            inode, block, Buffer::copy_from({}, count * kBlockSize)));
+        CO_TRY(co_await finish_overwrite(inode, std::move(overwrite)));
+      }
+    }
+    extents.erase(std::ranges::remove_if(extents, is_partial).begin(), extents.end());
+  }
+  co_return co_await space_.reserve(0, SpacePriority::kReclaim);
 }
 
 // Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
 // blocks, and records the others as the unfinished hole of the inode.
-Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks) {
+Task<Result<InPlaceOverwrite>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks) {
   CO_TRY(co_await write_back(inode));
   const uint64_t inner_begin = std::min(round_up(begin, kBlockSize), end);
   const uint64_t inner_end = std::max(end / kBlockSize * kBlockSize, inner_begin);
@@ -205,17 +250,11 @@ Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, 
     const uint64_t block = edge_begin / kBlockSize;
     Buffer data = CO_TRY(co_await copy_with_zeros(inode, edge_begin, edge_end - edge_begin));
     if (!data.empty()) {
-      CO_TRY(co_await inode.extents.load(block - std::min<uint64_t>(block, 1), block + 1));
       edges.push_back({block, std::move(data)});
     }
   }
-  const SpacePriority priority =
-      CO_TRY(co_await choose_removal_priority(inode, begin, end, keeps_blocks));
-  Reservation reservation = CO_TRY(co_await space_.reserve(edges.size(), priority));
-
-  for (FileCache::Run& edge : edges) {
-    stage_blocks(inode, edge.first_block, std::move(edge.data), reservation);
-  }
+  InPlaceOverwrite overwrite =
+      CO_TRY(co_await stage_zeroed_blocks(inode, std::move(edges), begin, keeps_blocks ? begin : end));
   if (inner_begin < inner_end) {
     InodeFields& fields = inode.modify_fields();
     fields.hole_begin = inner_begin / kBlockSize;
@@ -224,7 +263,7 @@ Task<Result<>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, 
     inode.data.erase(fields.hole_begin, fields.hole_end);
     list_truncation(inode.get_id());
   }
-  co_return {};
+  co_return overwrite;
 }
 
 // Returns the block that contains the `size` bytes at `offset`, with those bytes set to zero.
@@ -252,15 +291,19 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     if (extents.empty()) {
       break;
     }
-    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
-    for (Extent& extent : extents) {
-      extent = extent.clip_to(begin, end).to_unwritten();
-    }
-    begin = extents.back().get_end();
+    const uint64_t step_begin = std::exchange(begin, std::min(end, extents.back().get_end()));
     if (inode.get_fields().hole_keeps_blocks) {
-      replace_extents(inode, extents.front().key, begin, extents);
-      inode.zeroing_sequence = volume_.log.get_running_sequence();
+      const Reservation reservation =
+          CO_TRY(co_await prepare_zeroing(inode, extents, step_begin, end));
+      for (Extent& extent : extents) {
+        extent = extent.clip_to(step_begin, end).to_unwritten();
+      }
+      if (!extents.empty()) {
+        replace_extents(inode, extents.front().key, extents.back().get_end(), extents);
+        inode.zeroing_sequence = volume_.log.get_running_sequence();
+      }
     } else {
+      const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
       count_probe("fs.hole_leaf_freed");
       free_blocks(replace_extents(inode, extents.front().key, begin, {}));
     }

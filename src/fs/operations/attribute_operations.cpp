@@ -182,8 +182,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
   Reservation acl_reservation = CO_TRY(co_await prepare_xattrs(inode, changes));
   const uint64_t old_size = inode.get_fields().size;
+  InPlaceOverwrite overwrite;
   if (changes.size) {
-    CO_TRY(co_await files_.resize(inode, *changes.size));
+    overwrite = CO_TRY(co_await files_.resize(inode, *changes.size));
   } else {
     CO_TRY(co_await volume_.log.wait_for_capacity());
   }
@@ -216,7 +217,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
 
   if (changes.size) {
-    co_await files_.try_finish_truncation(inode);
+    co_await files_.try_finish_truncation(inode, std::move(overwrite));
     if (files_.requires_commit(inode)) {
       CO_TRY(co_await volume_.log.commit());
     }
