@@ -15,35 +15,59 @@ struct Unit {
   uint64_t multiplier;
 };
 
-constexpr std::array<Unit, 5> kSizeUnits = {
-    {{"", 1}, {"K", kKiB}, {"M", kMiB}, {"G", kGiB}, {"T", kTiB}}};
-constexpr std::array<Unit, 3> kDurationUnits = {
-    {{"us", Duration(1us).count()}, {"ms", Duration(1ms).count()}, {"s", Duration(1s).count()}}};
+constexpr auto kSizeUnits =
+    std::to_array<Unit>({{"", 1}, {"K", kKiB}, {"M", kMiB}, {"G", kGiB}, {"T", kTiB}});
+constexpr auto kCountUnits =
+    std::to_array<Unit>({{"", 1}, {"K", 1'000}, {"M", 1'000'000}, {"G", 1'000'000'000}});
+constexpr auto kDurationUnits = std::to_array<Unit>({{"us", Duration(1us).count()},
+                                                     {"ms", Duration(1ms).count()},
+                                                     {"s", Duration(1s).count()},
+                                                     {"m", Duration(1min).count()},
+                                                     {"min", Duration(1min).count()},
+                                                     {"h", Duration(1h).count()}});
 
-// Returns nothing unless `text` is an integer followed by one of `units`, with a product below
-// 2^63.
+// Returns nothing unless `text` is a decimal number followed by one of `units`, with a product
+// below 2^63. A fraction needs a suffix, and the product is rounded down.
 std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
-  const size_t digit_count = std::min(text.find_first_not_of("0123456789"), text.size());
-  const std::optional<uint64_t> count = parse_integer<uint64_t>(text.substr(0, digit_count));
-  const auto unit = std::ranges::find(units, text.substr(digit_count), &Unit::suffix);
-  if (!count || unit == units.end() ||
-      *count > std::numeric_limits<int64_t>::max() / unit->multiplier) {
+  std::string digits(text.substr(0, text.find_first_not_of("0123456789.")));
+  const auto unit = std::ranges::find(units, text.substr(digits.size()), &Unit::suffix);
+  const size_t point_index = std::min(digits.find('.'), digits.size());
+  digits.erase(point_index, 1);
+  const std::optional<uint64_t> count = parse_integer<uint64_t>(digits);
+  if (!count || unit == units.end() || (unit->multiplier == 1 && point_index < digits.size())) {
     return std::nullopt;
   }
-  return *count * unit->multiplier;
+  __uint128_t product = __uint128_t{*count} * unit->multiplier;
+  for (size_t index = point_index; index < digits.size(); ++index) {
+    product /= 10;
+  }
+  return product <= std::numeric_limits<int64_t>::max() ? std::optional<uint64_t>(product)
+                                                        : std::nullopt;
 }
 
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  if (const std::optional<uint64_t> size =
-          parse_quantity(boost::to_upper_copy(std::string(text)), kSizeUnits)) {
+  std::string normalized = boost::to_upper_copy(std::string(text));
+  if (normalized.ends_with("IB") && normalized.find_first_of("KMGT") != std::string::npos) {
+    normalized.resize(normalized.size() - 2);
+  }
+  if (const std::optional<uint64_t> size = parse_quantity(normalized, kSizeUnits)) {
     return *size;
   }
   return make_error(EINVAL,
-                    "invalid size '{}': expected an integer with an optional suffix K, M, G or T, "
+                    "invalid size '{}': expected a number with an optional suffix K, M, G or T, "
                     "below 2^63 bytes",
                     text);
+}
+
+Result<uint64_t> parse_count(std::string_view text) {
+  if (const std::optional<uint64_t> count =
+          parse_quantity(boost::to_upper_copy(std::string(text)), kCountUnits)) {
+    return *count;
+  }
+  return make_error(
+      EINVAL, "invalid count '{}': expected a number with an optional suffix K, M or G", text);
 }
 
 Result<Duration> parse_duration(std::string_view text) {
@@ -55,7 +79,7 @@ Result<Duration> parse_duration(std::string_view text) {
   }
   return make_error(
       EINVAL,
-      "invalid duration '{}': expected an integer with the suffix us, ms or s, below 2^63 ns",
+      "invalid duration '{}': expected a number with the suffix us, ms, s, m or h, below 2^63 ns",
       text);
 }
 

@@ -23,11 +23,14 @@ std::optional<T> parse_integer(std::string_view text) {
   return value;
 }
 
-// Parses an integer number of bytes with an optional suffix K, M, G or T (powers of 1024), in
-// either case.
+// Parses a number of bytes with an optional suffix K, M, G or T (powers of 1024), in either case,
+// such as "512", "1.5G" or "4MiB".
 Result<uint64_t> parse_size(std::string_view text);
 
-// Parses an integer with the suffix us, ms or s. "0" needs no suffix.
+// Parses a number with an optional suffix K, M or G (powers of 1000), in either case.
+Result<uint64_t> parse_count(std::string_view text);
+
+// Parses a number with the suffix us, ms, s, m, min or h. "0" needs no suffix.
 Result<Duration> parse_duration(std::string_view text);
 
 // Returns text for display, such as "512 B" or "1.5 GiB".

@@ -1,5 +1,8 @@
 #include "cli/settings_commands.h"
 
+#include <unistd.h>
+
+#include "base/parse.h"
 #include "daemon/daemon.h"
 #include "monitor/cluster_query.h"
 #include "node/control/cluster_commands.h"
@@ -16,8 +19,18 @@ struct SettingsArguments {
 
 Result<> run_tune(const SettingsArguments& arguments) {
   const std::string options = fmt::to_string(fmt::join(arguments.option_lists, ","));
+  const FilesystemOptions changes =
+      parse_mount_options(options).value_or(MountOptions()).filesystem;
+  if (const auto memory_size = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::getpagesize());
+      changes.cache_size > memory_size) {
+    return make_error(EINVAL, "a cache_size of {} exceeds the {} of memory of this machine",
+                      format_size(changes.cache_size), format_size(memory_size));
+  }
   TRY(call_daemon(arguments.mountpoint, {{"command", kTuneCommand}, {"options", options}},
                   kClusterCommandTimeout));
+  if (changes.is_writeback) {
+    fmt::print(stderr, "rollfs: warning: `writeback` has had no effect since release 1.2.1\n");
+  }
   return {};
 }
 

@@ -1,5 +1,8 @@
 #include "cli/usage_command.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "base/parse.h"
 #include "cli/disk_task.h"
 #include "fsck/usage_scan.h"
@@ -14,6 +17,7 @@ using Json = nlohmann::json;
 
 struct UsageArguments {
   std::string volume;
+  UsageQuery query;
   bool prints_json = false;
 };
 
@@ -25,6 +29,18 @@ Result<std::string> resolve_disk(const std::string& volume) {
     return device_number != 0 && get_device_number(candidate.mountpoint) == device_number;
   });
   return mount == mounts.end() ? volume : mount->disk_location;
+}
+
+// Sends no request for the mountpoint itself, which may hang.
+Result<RecordNumber> find_directory_number(const std::string& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &status) != 0) {
+    return make_system_error("cannot inspect {}", path);
+  }
+  if (!S_ISDIR(status.stx_mode)) {
+    return make_error(ENOTDIR, "{} is not a directory", path);
+  }
+  return std::max<RecordNumber>(status.stx_ino, kRootInode.number);
 }
 
 Json encode_total(const UsageTotal& total, Json fields = Json::object()) {
@@ -50,40 +66,60 @@ Json encode_report(const UsageReport& report) {
       return std::pair<uint64_t, uint64_t>(total.at("allocated_bytes"), total.at("inode_count"));
     });
   }
-  return encode_total(
-      report.total,
-      {{"users", users}, {"directories", directories}, {"unnamed", encode_total(report.unnamed)}});
+  Json files = Json::array();
+  for (const LargeFile& file : report.largest_files) {
+    files.push_back({{"allocated_bytes", file.allocated_size},
+                     {"path", replace_invalid_utf8(file.path)},
+                     {"uid", file.user_id},
+                     {"user", user_names.get_name(file.user_id)}});
+  }
+  return encode_total(report.total, {{"users", users},
+                                     {"directories", directories},
+                                     {"largest_files", files},
+                                     {"unnamed", encode_total(report.unnamed)}});
 }
 
 TableRow format_total(const Json& total, const std::string& label) {
   return {format_size(total.at("allocated_bytes")), format_cell(total.at("inode_count")), label};
 }
 
-std::string format_report(const Json& report) {
+std::string format_report(const Json& report, const std::string& prefix) {
   std::vector<TableRow> users = {{"SPACE", "INODES", "USER"}};
   for (const Json& user : report.at("users")) {
     users.push_back(format_total(user, user.at("user")));
   }
   std::vector<TableRow> directories = {{"SPACE", "INODES", "DIRECTORY"}};
   for (const Json& directory : report.at("directories")) {
-    directories.push_back(format_total(directory, "/" + directory.at("name").get<std::string>()));
+    directories.push_back(
+        format_total(directory, prefix + directory.at("name").get<std::string>()));
   }
   directories.push_back(format_total(report.at("unnamed"), "unnamed"));
   directories.push_back(format_total(report, "total"));
-  return format_table(users) + "\n" + format_table(directories);
+  std::vector<TableRow> files = {{"SPACE", "USER", "FILE"}};
+  for (const Json& file : report.at("largest_files")) {
+    files.push_back({format_size(file.at("allocated_bytes")), format_cell(file.at("user")),
+                     prefix + format_cell(file.at("path"))});
+  }
+  return format_table(users) + "\n" + format_table(directories) +
+         (files.size() > 1 ? "\n" + format_table(files) : "");
 }
 
-Task<Result<>> print_usage(bool prints_json, Environment environment, BlockDevice& disk) {
-  const UsageReport usage = CO_TRY(
-      co_await scan_usage(environment.loop, disk, make_progress_printer(environment.loop, 10s)));
+Task<Result<>> print_usage(UsageArguments arguments, Environment environment, BlockDevice& disk) {
+  const UsageReport usage = CO_TRY(co_await scan_usage(
+      environment.loop, disk, arguments.query, make_progress_printer(environment.loop, 10s)));
   const Json report = encode_report(usage);
-  fmt::print("{}", prints_json ? report.dump(2) + "\n" : format_report(report));
+  const std::string prefix = arguments.query.top_directory == kRootInode.number ? "/" : "";
+  fmt::print("{}", arguments.prints_json ? report.dump(2) + "\n" : format_report(report, prefix));
   co_return {};
 }
 
 Result<> run_usage(const UsageArguments& arguments) {
   const std::string disk_location = TRY(resolve_disk(arguments.volume));
-  return run_disk_task(disk_location, std::bind_front(print_usage, arguments.prints_json));
+  UsageArguments resolved = arguments;
+  if (disk_location != arguments.volume) {
+    resolved.query.top_directory = TRY(find_directory_number(arguments.volume));
+  }
+  return run_disk_task(disk_location, std::bind_front(print_usage, resolved));
 }
 
 }  // namespace
@@ -91,13 +127,19 @@ Result<> run_usage(const UsageArguments& arguments) {
 void add_usage_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<UsageArguments>();
   CLI::App* command =
-      app.add_subcommand("usage", "Report space and inodes by user and by top-level directory");
-  command->add_option("VOLUME", arguments->volume, "A disk, or any path within a rollfs mount")
+      app.add_subcommand("usage", "Report a tree by user and by directory, with its largest files");
+  command->add_option("PATH", arguments->volume, "A directory within a rollfs mount, or a disk")
       ->required();
+  command->add_option("--depth", arguments->query.depth, "Levels of subdirectories to list")
+      ->check(CLI::Range(0, 4096))
+      ->capture_default_str();
+  command->add_option("--files", arguments->query.largest_file_count, "Largest files to list")
+      ->check(CLI::Range(0, 1'000'000))
+      ->capture_default_str();
   command->add_flag("--json", arguments->prints_json, "Print JSON");
   command->footer(
       "Reads the disk directly and takes no lock, so the volume may be in use.\n\n"
-      "Example:\n  rollfs usage /mnt/farm");
+      "Example:\n  rollfs usage /mnt/farm/shows --depth 2");
   bind_action(*command, action, run_usage, arguments);
 }
 

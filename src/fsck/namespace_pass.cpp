@@ -219,7 +219,8 @@ class NamespaceWalk {
       return make_error(kErrorCorrupt, "the entry has generation {}, but the inode has {}",
                         entry.inode.generation, inode->generation);
     }
-    if (++inode->entry_count == 1 && context_.observer != nullptr) {
+    ++inode->entry_count;
+    if (context_.observer != nullptr) {
       context_.observer->observe_entry(directory.id.number, entry);
     }
     if (S_ISDIR(inode->file_type)) {

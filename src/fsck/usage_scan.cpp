@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "fsck/passes.h"
 #include "membership/quarantine/redirecting_device.h"
@@ -17,73 +18,153 @@ constexpr int kMaxWalkCount = 3;
 
 class UsageCollector final : public ScanObserver {
  public:
-  explicit UsageCollector(const Superblock& superblock)
-      : superblock_(superblock), groups_(superblock.group_count) {}
+  UsageCollector(const Superblock& superblock, UsageQuery query)
+      : superblock_(superblock), query_(query), groups_(superblock.group_count) {}
 
   void observe_inode(RecordNumber number, const InodeFields& fields) override {
-    const uint64_t size = fields.block_count * kBlockSize;
-    get_group(number).push_back({number, size, /*awaits_name=*/fields.link_count > 0});
-    awaited_name_count_ += fields.link_count > 0 ? 1 : 0;
-    for (UsageTotal* total : {&report_.total, &report_.users[fields.user_id], &report_.unnamed}) {
-      total->allocated_size += size;
-      ++total->inode_count;
+    const bool awaits_name = fields.link_count > 0 && number != kRootInode.number;
+    get_group(number).push_back(
+        {get_index(number), fields.user_id, fields.block_count, awaits_name});
+    awaited_name_count_ += awaits_name ? 1 : 0;
+    if (fields.link_count == 0) {
+      orphan_parents_.emplace_back(number, fields.last_parent);
     }
-    if (number == kRootInode.number) {
-      assign_inode(number, report_.directories["."]);
+    if (number == query_.top_directory && S_ISDIR(fields.mode)) {
+      count_inode(get_group(number).back(), directories_[number].total);
     }
   }
 
   void observe_entry(RecordNumber directory, const BucketEntry& entry) override {
-    if (!get_inode(entry.inode.number).awaits_name) {
+    InodeUsage& inode = get_inode(entry.inode.number);
+    awaited_name_count_ -= inode.awaits_name ? 1 : 0;
+    inode.awaits_name = false;
+    const auto parent = directories_.find(directory);
+    if (inode.is_counted || parent == directories_.end()) {
       return;
     }
-    const bool is_directory = S_ISDIR(entry.file_type);
-    UsageTotal* total = directory == kRootInode.number
-                            ? &report_.directories[is_directory ? entry.name : "."]
-                            : totals_by_directory_[directory];
-    if (total == nullptr) {
-      return;  // The entry of `directory` has the wrong file type.
-    }
-    assign_inode(entry.inode.number, *total);
-    if (is_directory) {
-      totals_by_directory_[entry.inode.number] = total;
+    if (S_ISDIR(entry.file_type)) {
+      Directory child{directory, entry.name, parent->second.depth + 1};
+      count_inode(inode, child.total);
+      directories_.emplace(entry.inode.number, std::move(child));
+      subdirectories_.push_back(entry.inode.number);
+    } else {
+      count_inode(inode, parent->second.total);
+      consider_large_file(inode, directory, entry.name);
     }
   }
 
   [[nodiscard]] bool awaits_names() const { return awaited_name_count_ > 0; }
-  UsageReport take_report() { return std::move(report_); }
+
+  Result<UsageReport> take_report() {
+    if (directories_.empty()) {
+      return make_error(ENOENT, "inode {} is not an intact directory", query_.top_directory);
+    }
+    count_unnamed_inodes();
+    if (query_.depth > 0) {
+      report_.directories["."] = directories_.at(query_.top_directory).total;
+    }
+    for (const RecordNumber number : std::views::reverse(subdirectories_)) {
+      const Directory& directory = directories_.at(number);
+      add_total(directories_.at(directory.parent).total, directory.total);
+      if (directory.depth <= query_.depth) {
+        report_.directories[make_path(directory.parent, directory.name)] = directory.total;
+      }
+    }
+    for (const auto& [size, file] : largest_files_) {
+      report_.largest_files.push_back({size, make_path(file.directory, file.name), file.user_id});
+    }
+    return std::move(report_);
+  }
 
  private:
-  struct InodeSize {
-    RecordNumber number = 0;
-    uint64_t size : 63 = 0;
+  struct InodeUsage {
+    uint32_t index = 0;  // Within the group.
+    uint32_t user_id = 0;
+    uint64_t block_count : 62 = 0;
     bool awaits_name : 1 = false;
+    bool is_counted : 1 = false;
   };
 
-  std::deque<InodeSize>& get_group(RecordNumber number) {
+  struct Directory {
+    RecordNumber parent = 0;
+    std::string name;
+    size_t depth = 0;
+    UsageTotal total;  // Lacks the subdirectories until take_report().
+  };
+
+  struct NamedFile {
+    RecordNumber directory = 0;
+    std::string name;
+    uint32_t user_id = 0;
+  };
+
+  static void add_total(UsageTotal& sum, UsageTotal part) {
+    sum.allocated_size += part.allocated_size;
+    sum.inode_count += part.inode_count;
+  }
+
+  [[nodiscard]] uint32_t get_index(RecordNumber number) const {
+    return static_cast<uint32_t>(number % superblock_.records_per_group);
+  }
+
+  std::deque<InodeUsage>& get_group(RecordNumber number) {
     return groups_[superblock_.get_group_of(UnitKind::kRecord, number)];
   }
 
-  InodeSize& get_inode(RecordNumber number) {
-    return *std::ranges::lower_bound(get_group(number), number, {}, &InodeSize::number);
+  InodeUsage& get_inode(RecordNumber number) {
+    return *std::ranges::lower_bound(get_group(number), get_index(number), {}, &InodeUsage::index);
   }
 
-  void assign_inode(RecordNumber number, UsageTotal& total) {
-    InodeSize& inode = get_inode(number);
-    inode.awaits_name = false;
-    --awaited_name_count_;
-    const uint64_t size = inode.size;
-    total.allocated_size += size;
-    ++total.inode_count;
-    report_.unnamed.allocated_size -= size;
-    --report_.unnamed.inode_count;
+  void count_inode(InodeUsage& inode, UsageTotal& total) {
+    if (!inode.is_counted) {
+      inode.is_counted = true;
+      for (UsageTotal* sum : {&report_.total, &report_.users[inode.user_id], &total}) {
+        add_total(*sum, {inode.block_count * kBlockSize, 1});
+      }
+    }
+  }
+
+  void count_unnamed_inodes() {
+    for (const auto& [number, parent] : orphan_parents_) {
+      if (directories_.contains(parent)) {
+        count_inode(get_inode(number), report_.unnamed);
+      }
+    }
+    if (query_.top_directory == kRootInode.number) {
+      for (InodeUsage& inode : std::views::join(groups_)) {
+        count_inode(inode, report_.unnamed);
+      }
+    }
+  }
+
+  void consider_large_file(const InodeUsage& inode, RecordNumber directory,
+                           const std::string& name) {
+    const uint64_t size = inode.block_count * kBlockSize;
+    if (size > min_large_size_) {
+      largest_files_.emplace(size, NamedFile{directory, name, inode.user_id});
+    }
+    if (largest_files_.size() > query_.largest_file_count) {
+      min_large_size_ = largest_files_.extract(std::prev(largest_files_.end())).key();
+    }
+  }
+
+  [[nodiscard]] std::string make_path(RecordNumber directory, std::string name) const {
+    for (; directory != query_.top_directory; directory = directories_.at(directory).parent) {
+      name.insert(0, directories_.at(directory).name + "/");
+    }
+    return name;
   }
 
   const Superblock& superblock_;
+  UsageQuery query_;
   UsageReport report_;
   int64_t awaited_name_count_ = 0;
-  std::vector<std::deque<InodeSize>> groups_;  // Each is sorted by number.
-  boost::unordered_flat_map<RecordNumber, UsageTotal*> totals_by_directory_;
+  std::vector<std::deque<InodeUsage>> groups_;  // Each is sorted by index.
+  std::vector<std::pair<RecordNumber, RecordNumber>> orphan_parents_;
+  boost::unordered_flat_map<RecordNumber, Directory> directories_;  // Those of the tree.
+  std::vector<RecordNumber> subdirectories_;                        // Each follows its parent.
+  std::multimap<uint64_t, NamedFile, std::greater<>> largest_files_;
+  uint64_t min_large_size_ = 0;
 };
 
 // A walk misses the entries that a split moves between its reads of an index and of a bucket.
@@ -102,11 +183,11 @@ Task<Result<>> repeat_walk(CheckContext& context) {
 
 }  // namespace
 
-Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk,
+Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk, UsageQuery query,
                                      ProgressHandler handle_progress) {
   const Superblock superblock = CO_TRY(co_await read_superblock(disk));
   const View view = CO_TRY(co_await read_current_view(disk, superblock));
-  UsageCollector collector(superblock);
+  UsageCollector collector(superblock, query);
   RedirectingDevice volume_disk(loop, disk, view.quarantine);
   CheckContext context(loop, volume_disk, superblock, std::move(handle_progress));
   context.observer = &collector;

@@ -36,13 +36,14 @@ TEST_F(UsageTest, ReportsSpaceByUserAndDirectoryOnlineAndOffline) {
   write_at(scratch, 0, generate_data(3, 16 * kKiB));
   ASSERT_SYSCALL(::fsync(scratch.get()));
 
-  const Json online =
-      Json::parse(run_rollfs("usage --json " + get_path(0, "shots").string()).output);
+  Json online = Json::parse(run_rollfs("usage --json " + get_path(0).string()).output);
   const Json directories = {make_total(kMiB, 4, {{"name", "shots"}}),
                             make_total(8 * kKiB, 2, {{"name", "é\x1b\uFFFD"}}),
                             make_total(4 * kKiB, 2, {{"name", "."}})};
   const Json users = {make_total(kMiB, 1, {{"uid", kUser}, {"user", std::to_string(kUser)}}),
                       make_total(28 * kKiB, 8, {{"uid", 0}, {"user", "root"}})};
+  EXPECT_EQ(online.at("largest_files").size(), 3);
+  online.erase("largest_files");
   EXPECT_EQ(online, make_total(kMiB + (28 * kKiB), 9,
                                {{"directories", directories},
                                 {"users", users},
@@ -58,6 +59,37 @@ TEST_F(UsageTest, ReportsSpaceByUserAndDirectoryOnlineAndOffline) {
   EXPECT_EQ(offline.at("unnamed"), make_total(0, 0));
   EXPECT_TRUE(
       has_failed_with(run_rollfs("usage " + get_path(0).string()), "neither a block device"));
+}
+
+TEST_F(UsageTest, ReportsASubtreeToADepthWithItsLargestFiles) {
+  ASSERT_TRUE(start_cluster(1));
+  create_directories(get_path(0, "shows/alpha/shot/cache"));
+  write_file(get_path(0, "outside"), generate_data(1, kMiB));
+  write_file(get_path(0, "shared"), generate_data(2, 64 * kKiB));
+  create_hard_link(get_path(0, "shared"), get_path(0, "shows/alpha/shot/cache/link"));
+  write_file(get_path(0, "shows/alpha/scene"), generate_data(3, 8 * kKiB));
+  write_file(get_path(0, "shows/notes"), "data");
+  const FileDescriptor scratch = open_file(get_path(0, "shows/scratch"), O_RDWR | O_CREAT);
+  write_at(scratch, 0, generate_data(4, 16 * kKiB));
+  ASSERT_SYSCALL(::unlink(get_path(0, "shows/scratch").c_str()));
+
+  const std::string command = "usage --json " + get_path(0, "shows").string();
+  const Json report = Json::parse(run_rollfs(command + " --depth 2 --files 2").output);
+  const auto make_file = [](uint64_t size, const char* path) {
+    return Json{{"allocated_bytes", size}, {"path", path}, {"uid", 0}, {"user", "root"}};
+  };
+  const Json directories = {make_total(72 * kKiB, 5, {{"name", "alpha"}}),
+                            make_total(64 * kKiB, 3, {{"name", "alpha/shot"}}),
+                            make_total(4 * kKiB, 2, {{"name", "."}})};
+  const Json files = {make_file(64 * kKiB, "alpha/shot/cache/link"),
+                      make_file(8 * kKiB, "alpha/scene")};
+  const Json users = Json::array({make_total(92 * kKiB, 8, {{"uid", 0}, {"user", "root"}})});
+  EXPECT_EQ(report, make_total(92 * kKiB, 8,
+                               {{"directories", directories},
+                                {"largest_files", files},
+                                {"users", users},
+                                {"unnamed", make_total(16 * kKiB, 1)}}));
+  EXPECT_TRUE(has_failed_with(run_rollfs(command + "/notes"), "is not a directory"));
 }
 
 TEST_F(UsageTest, CountsAnUnchangedTreeExactlyBesideWriters) {
