@@ -66,3 +66,10 @@ past the end of the file and mapped holes can still split a node.
 | Overwrite on a full volume | Twice the data, 2 commits and a checkpoint; at most one failed recall per second and node |
 | First `fallocate` of an incarnation | One lock, one read and two writes of the superblock |
 | `fallocate` | 1 bitmap sector per 15 MiB, logged and written home. 1 TiB took 1.2 s on a loaded machine; 10.9 s in steps of one pool batch and single bits |
+
+## The last users of the reserve
+
+- A reservation for mapped holes had one node per 64 blocks, but each store can split a full leaf, and appends leave every leaf full. It now has the bound of cached data, and releases one block
+  for each node that the tree gains. Reserving a node per hole without counting would have doubled it.
+- A punch within a block is an overwrite with zeros, so at a low reserve it now takes that path. So do the ends of a zeroed range.
+- In format 2, an inode flag allows written zeros past the end, so a full leaf of 1.2.0 needs no split. In format 1, the `fsck` of 1.2.1 would extend such a file.

@@ -23,11 +23,36 @@ groups:
         annotations: {runbook: Calls hang}
       - alert: RollfsVolumeNearlyFull
         expr: >-
-          max by (device) (1 - node_filesystem_avail_bytes{fstype="fuse.rollfs"}
-          / node_filesystem_size_bytes{fstype="fuse.rollfs"}) > 0.95
+          rollfs_volume_used_bytes / rollfs_volume_max_bytes > 0.95 and rollfs_coordinator == 1
+          or rollfs_volume_used_inodes / rollfs_volume_max_inodes > 0.95 and rollfs_coordinator == 1
         for: 5m
         labels: {severity: page}
         annotations: {runbook: The volume is full}
+      - alert: RollfsOutOfSpace
+        expr: increase(rollfs_no_space_errors_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {runbook: The volume is full}
+      - alert: RollfsQuotaNearlyFull
+        expr: >-
+          max by (mountpoint, type, name) (rollfs_quota_used_bytes / rollfs_quota_max_bytes) > 0.9
+          or max by (mountpoint, type, name) (rollfs_quota_used_inodes / rollfs_quota_max_inodes) > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {runbook: The volume is full}
+      - alert: RollfsQuotaExceeded
+        expr: increase(rollfs_quota_errors_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {runbook: The volume is full}
+      - alert: RollfsNodeDeadOrSlow
+        expr: max by (mountpoint, kind) (rollfs_problems{kind=~"dead_node|slow_node|unreachable_node"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {runbook: A node was evicted}
+      - alert: RollfsNodeOutdated
+        expr: max by (mountpoint) (rollfs_problems{kind="outdated_node"}) > 0
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {runbook: Install}
       - alert: RollfsDamagedFiles
         expr: rollfs_damaged_files > 0
         labels: {severity: ticket}

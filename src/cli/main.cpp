@@ -16,6 +16,7 @@
 #include "cli/monitor_commands.h"
 #include "cli/mount_command.h"
 #include "cli/node_command.h"
+#include "cli/quota_command.h"
 #include "cli/scrub_command.h"
 #include "cli/secret_command.h"
 #include "cli/settings_commands.h"
@@ -59,6 +60,7 @@ int main(int argument_count, char** arguments) {
   add_status_command(app, action);
   add_monitor_commands(app, action);
   add_usage_command(app, action);
+  add_quota_command(app, action);
   add_settings_commands(app, action);
   add_freeze_commands(app, action);
   add_upgrade_command(app, action);

@@ -1,7 +1,7 @@
 #include "cli/status_command.h"
 
 #include "base/escape.h"
-#include "node/control/control_client.h"
+#include "monitor/health.h"
 
 namespace rollfs {
 namespace {
@@ -15,15 +15,17 @@ std::string format_value(const nlohmann::json& value) {
   return value.is_string() ? escape_control_characters(value.get<std::string>()) : value.dump();
 }
 
-// Prints one line per value, and then one line per element of each list. Omits the counters.
+// Prints the verdict, one line per value, and one line per element of each list. Omits the counters
+// and the quotas.
 void print_text(const nlohmann::json& status) {
+  fmt::print("{}", format_health(status.at("health")));
   for (const auto& [key, value] : status.items()) {
     if (!value.is_structured()) {
       fmt::print("{:<24}{}\n", key + ":", format_value(value));
     }
   }
   for (const auto& [key, list] : status.items()) {
-    if (!list.is_array()) {
+    if (!list.is_array() || key == "quotas") {
       continue;
     }
     fmt::print("{:<24}{}\n", key + ":", list.size());
@@ -37,7 +39,7 @@ void print_text(const nlohmann::json& status) {
 }
 
 Result<> run_status(const StatusArguments& arguments) {
-  const nlohmann::json status = TRY(request_status(arguments.mountpoint));
+  const nlohmann::json status = TRY(request_status_with_health(arguments.mountpoint));
   if (arguments.prints_json) {
     fmt::print("{}\n", status.dump(2));
   } else {
@@ -50,7 +52,8 @@ Result<> run_status(const StatusArguments& arguments) {
 
 void add_status_command(CLI::App& app, CommandAction& action) {
   const auto arguments = std::make_shared<StatusArguments>();
-  CLI::App* command = app.add_subcommand("status", "Show the state of a node and its cluster");
+  CLI::App* command =
+      app.add_subcommand("status", "Show the health and the state of a node and its cluster");
   command->add_option("MOUNTPOINT", arguments->mountpoint, "Any path within a rollfs mount")
       ->required();
   command->add_flag("--json", arguments->prints_json, "Print JSON");

@@ -208,6 +208,7 @@ Task<Result<Json>> InspectionService::report_open_files(Json query) {
     if (record.inode && record.inode->link_count == 0) {
       const WallTime change_time(std::chrono::seconds(record.inode->change_time.seconds + 1));
       files[number]["size"] = record.inode->size;
+      files[number]["uid"] = record.inode->user_id;
       files[number]["unchanged_ms"] = (loop_.get_wall_time() - change_time) / 1ms;
     }
   }

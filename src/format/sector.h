@@ -26,6 +26,7 @@ enum class MetadataType : uint16_t {
   kPendingNames = 15,
   kSystemRecord = 16,
   kSystemBlock = 17,
+  kQuotaNode = 18,
 };
 
 inline constexpr size_t kEnvelopeSize = 32;

@@ -1,6 +1,7 @@
 #include "format/slot.h"
 
 #include "base/hash.h"
+#include "format/quota.h"
 
 namespace rollfs {
 namespace {
@@ -25,6 +26,8 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
       return true;
+    case SlotEntryKind::kQuota:
+      return decode_quota_counter(entry).has_value();
     case SlotEntryKind::kFreeBlocks:
     case SlotEntryKind::kWriteTarget:
       return superblock.is_valid_block_range(entry.number, entry.detail);

@@ -40,6 +40,7 @@ enum class SlotEntryKind : uint8_t {
   // The member may be writing in place to `detail` unwritten blocks of a file, from block `number`.
   // The entry does not own them.
   kWriteTarget = 7,
+  kQuota = 8,  // A QuotaCounter.
 };
 
 struct SlotEntry {

@@ -7,6 +7,7 @@ struct DiskPointer {
   Le64 block;
   Le32 checksum;
 };
+static_assert(kSystemPointersSize == SystemRecord().size() * sizeof(DiskPointer));
 static_assert(kEnvelopeSize + sizeof(DiskPointer) + kSystemBlockCapacity == kBlockSize);
 
 Result<BlockPointer> read_pointer(ByteReader& reader, const Superblock& superblock) {
@@ -27,6 +28,10 @@ Bytes encode_system_record(const SystemRecord& record) {
     append_packed(payload, DiskPointer{pointer.block, pointer.checksum});
   }
   return payload;
+}
+
+ByteSpan get_quota_root(const Metadata& metadata) {
+  return ByteSpan(metadata.payload).subspan(std::min(kSystemPointersSize, metadata.payload.size()));
 }
 
 Result<SystemRecord> decode_system_record(const Metadata& metadata, const Superblock& superblock) {

@@ -1,4 +1,4 @@
-// Small files outside the namespace, whose content can be computed again. Record 0 points to the
+// Small files outside the namespace. Record 0 points to the
 // first block of each, and each block to the next.
 #pragma once
 
@@ -8,7 +8,22 @@
 namespace rollfs {
 
 // The values are indexes in the system record.
-enum class SystemFile : uint8_t { kDamageList = 0, kScrubCursor = 1, kConversionCursor = 2 };
+enum class SystemFile : uint8_t {
+  kDamageList = 0,
+  kScrubCursor = 1,
+  kConversionCursor = 2,
+  kQuotaLimits = 3,
+  kQuotaLimitsCopy = 4,
+};
+
+// Only the limits have a copy, since the other files can be computed again.
+inline std::optional<SystemFile> get_other_copy(SystemFile file) {
+  if (file == SystemFile::kQuotaLimits) {
+    return SystemFile::kQuotaLimitsCopy;
+  }
+  return file == SystemFile::kQuotaLimitsCopy ? std::optional(SystemFile::kQuotaLimits)
+                                              : std::nullopt;
+}
 
 inline constexpr RecordNumber kSystemRecord = 0;
 inline constexpr size_t kMaxSystemFileSize = 256 * kKiB;
@@ -17,7 +32,11 @@ inline constexpr size_t kSystemBlockCapacity = kBlockSize - kEnvelopeSize - 12;
 // By SystemFile. Block 0 stands for an empty file.
 using SystemRecord = std::array<BlockPointer, 8>;
 
+inline constexpr size_t kSystemPointersSize = 96;
+
+// The root of the quota table follows the pointers.
 Bytes encode_system_record(const SystemRecord& record);
+ByteSpan get_quota_root(const Metadata& metadata);
 // In a sector that was never written, every file is empty.
 Result<SystemRecord> decode_system_record(const Metadata& metadata, const Superblock& superblock);
 

@@ -8,6 +8,7 @@
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
+#include "fs/quota/quota_service.h"
 #include "fs/shared_memory/shared_memory_recovery.h"
 #include "fs/space/slot_adopter.h"
 #include "fs/space/slot_repair.h"
@@ -69,6 +70,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     is_running_ = true;
     write_server_.start();
     open_files_.start();
+    quota_service_.start();
     co_return {};
   }
 
@@ -118,6 +120,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> stop() override {
     is_running_ = false;
+    quota_service_.stop();
     co_await scrubber_.stop();
     co_await damage_monitor_.stop();
     co_await write_server_.pause_until(TimePoint::max());
@@ -138,6 +141,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await pending_.stop());
     co_await orphans_.stop(kOrphanStopTimeout);
     co_await sharing_.drain();
+    co_await quotas_.stop();
     CO_TRY(co_await space_.stop());
     adopter_.release_own_slot();
     CO_TRY(co_await volume_.locks.release_all());
@@ -214,6 +218,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DamageMonitor& get_damage_monitor() override { return damage_monitor_; }
   Trimmer& get_trimmer() override { return space_.get_trimmer(); }
   Scrubber& get_scrubber() override { return scrubber_; }
+  QuotaService& get_quotas() override { return quota_service_; }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
     std::vector<InodeId> ids;
@@ -338,6 +343,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const override {
     return open_files_.get_sizes().find_latest_size(id);
+  }
+
+  [[nodiscard]] bool is_private_file(InodeId id) const override {
+    const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+    return inode && inode->get_fields().link_count == 0 && references_.is_only_holder(id);
   }
 
   void record_close(InodeId id) override {
@@ -533,6 +543,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
+  Task<Result<SpaceUsage>> get_tree_usage(InodeId id) override {
+    return quota_service_.get_space_usage(id);
+  }
 
  private:
   void set_usable_version(ProtocolVersion version) {
@@ -555,12 +568,15 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};
   SystemFiles system_files_{volume_, space_};
+  QuotaLedger ledger_{volume_, table_};
+  QuotaManager quotas_{volume_, space_, system_files_, ledger_};
   DataCache cache_;
-  InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_};
+  InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_, ledger_};
   ReferenceTable references_{volume_, inodes_};
   LockPredictor predictor_{volume_, inodes_};
   OpenFiles open_files_;
-  FileData files_{volume_, table_, space_, cache_, inodes_, references_, predictor_, open_files_};
+  FileData files_{volume_,     table_,     space_,      cache_, inodes_,
+                  references_, predictor_, open_files_, quotas_};
   BucketCache buckets_;
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
   DirectoryTimes times_;
@@ -568,8 +584,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   PendingNames pending_{volume_, table_, space_, inodes_, sharing_};
   ScratchPredictor scratch_{volume_, directories_, times_, pending_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
-  SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_};
-  AttributeOperations attributes_{volume_, space_, inodes_, files_, directories_, times_, sharing_};
+  SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_, quotas_};
+  AttributeOperations attributes_{volume_,      space_, inodes_,  files_,
+                                  directories_, times_, sharing_, quotas_};
   XattrOperations xattrs_{volume_, space_, inodes_, directories_};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
   NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
@@ -577,9 +594,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
   DataLossOperations losses_{volume_, inodes_};
-  NamespaceServices services_{volume_,  space_,       inodes_,  references_, files_,
-                              buckets_, directories_, times_,   sharing_,    scratch_,
-                              orphans_, resolver_,    watcher_, pending_,    losses_};
+  NamespaceServices services_{volume_,      space_,   inodes_,  references_, files_,   buckets_,
+                              directories_, times_,   sharing_, scratch_,    orphans_, resolver_,
+                              watcher_,     pending_, losses_,  quotas_};
+  QuotaService quota_service_{services_};
   SharedMemoryRecovery shared_memory_{services_};
   RecordConverter converter_{services_, system_files_};
   CacheBudget budget_;

@@ -13,6 +13,7 @@
 namespace rollfs {
 
 class DamageMonitor;
+class QuotaService;
 class Scrubber;
 class Trimmer;
 
@@ -104,6 +105,7 @@ class ClusterFilesystem : public Filesystem {
 
   virtual DamageMonitor& get_damage_monitor() = 0;
   virtual Scrubber& get_scrubber() = 0;
+  virtual QuotaService& get_quotas() = 0;
   virtual Trimmer& get_trimmer() = 0;
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.

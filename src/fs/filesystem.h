@@ -459,6 +459,8 @@ class Filesystem {
   [[nodiscard]] virtual bool has_uncommitted_inodes() const { return false; }
 
   virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
+  // The same, narrowed to the quota of the directory tree that contains `id`.
+  virtual Task<Result<SpaceUsage>> get_tree_usage(InodeId /*id*/) { return get_space_usage(); }
 };
 
 }  // namespace rollfs

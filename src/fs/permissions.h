@@ -24,6 +24,7 @@ struct Permissions {
 struct AccessRules {
   Permissions permissions;
   std::optional<Acl> acl;
+  uint32_t project_id = 0;  // Set only by read_directory_rules().
 };
 
 // Authorizes a change of `file`, under the lock of that change. Returns the mode bits that the

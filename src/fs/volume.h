@@ -25,6 +25,7 @@ enum class LockType : uint8_t {
   kOpen = 7,            // PR: the node may reference this inode. EX: no other node does.
   kInode = 8,           // The inode record, its extent tree and its data.
   kDirectoryTimes = 9,  // The times record of a shared directory.
+  kQuota = 18,          // See QuotaLock. An account in PR: the node may have a grant.
   kSystemFiles = 17,    // All system files. There is one.
   kSpace = 10,          // PR: the node may keep unused space in its slot table. There is one.
   kGroup = 11,          // The header and the bitmaps of an allocation group.

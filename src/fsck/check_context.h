@@ -11,6 +11,7 @@
 #include "format/group.h"
 #include "format/inode.h"
 #include "format/pending_names.h"
+#include "format/quota.h"
 #include "fsck/fsck.h"
 #include "fsck/volume_reader.h"
 
@@ -99,7 +100,7 @@ class ScanObserver {
 
   // Called for each intact inode, in ascending order within each group.
   virtual void observe_inode(RecordNumber number, const InodeFields& fields) = 0;
-  // Called afterward for the first entry of each of them, and only after that of `directory`.
+  // Called afterward for each entry of each of them, and only after that of `directory`.
   virtual void observe_entry(RecordNumber directory, const BucketEntry& entry) = 0;
 };
 
@@ -144,6 +145,9 @@ struct CheckContext {
   ScanObserver* observer = nullptr;  // With one, no unit is claimed.
 
   SlotTotals slots;
+  QuotaUsage quota_usage;  // According to the inodes.
+  // The shares of all slots, plus the usage and minus the grants in the quota table.
+  std::map<QuotaKey, QuotaShare> quota_totals;
   std::multimap<InodeId, BucketEntry> pending_names;  // By directory.
   std::vector<GroupState> groups;
   boost::unordered_flat_map<RecordNumber, DirectorySummary> directories;

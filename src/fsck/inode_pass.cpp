@@ -53,7 +53,8 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
     if (!context.slots.truncations.contains({number, fields.generation})) {
       context.add_problem("inode {}: no slot table lists its unfinished truncation", number);
     }
-  } else if (find_data_end(extents) > divide_rounding_up(fields.size, kBlockSize)) {
+  } else if (!fields.has_zeros_past_end &&
+             find_data_end(extents) > divide_rounding_up(fields.size, kBlockSize)) {
     context.add_problem("inode {}: an extent ends at block {}, past the size of {} bytes", number,
                         find_data_end(extents), fields.size);
   }
@@ -106,6 +107,7 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
   }
   InodeRecord inode = TRY(decode_inode(sector, context.superblock));
   context.add_inode_summary(number, inode.fields);
+  add_charge(context.quota_usage, get_quota_charge(number, inode.fields));
   if (inode.fields.xattr_block != 0) {
     tree_checks.push_back(
         context.report_damage("inode", number, check_xattr_block(context, number, inode.fields)));

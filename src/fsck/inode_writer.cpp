@@ -58,6 +58,8 @@ Task<Result<>> InodeWriter::write_inode() {
     CO_TRY(co_await context_.disk.write(block * kBlockSize, {data}, Durability::kDurable));
   }
   CO_TRY(co_await context_.write_sectors(std::move(staged_records_)));
+  add_charge(context_.quota_usage, {old_charge_.owners, -old_charge_.amount});
+  add_charge(context_.quota_usage, new_charge_);
   co_return co_await context_.write_sectors({std::move(staged_inode_)});
 }
 
@@ -80,6 +82,7 @@ Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents con
       TRY(unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
   const ExtentNode root = TRY(stage_tree(std::move(extents), TreeKind::kFile));
   units_.emplace_back(UnitKind::kRecord, UnitRange{number_, 1});
+  new_charge_ = get_quota_charge(number_, fields);
   staged_inode_ = context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root));
   return {};
 }
@@ -90,6 +93,7 @@ Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewri
   }
   const Metadata sector = CO_TRY(co_await context_.reader.read_record(number_));
   InodeRecord inode = CO_TRY(decode_inode(sector, context_.superblock));
+  old_charge_ = get_quota_charge(number_, inode.fields);
   co_return co_await salvage_inode_contents(context_, std::move(inode));
 }
 

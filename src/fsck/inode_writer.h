@@ -49,6 +49,8 @@ class InodeWriter {
   std::vector<std::pair<BlockNumber, Buffer>> staged_blocks_;
   std::vector<SectorUpdate> staged_records_;
   SectorUpdate staged_inode_;
+  QuotaCharge old_charge_;
+  QuotaCharge new_charge_;
 };
 
 }  // namespace rollfs

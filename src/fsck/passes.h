@@ -33,5 +33,10 @@ Task<Result<>> check_namespace(CheckContext& context);
 Task<Result<>> check_allocation(CheckContext& context);
 // Its first step: verifies and claims the blocks of the system files.
 Task<Result<>> check_system_files(CheckContext& context);
+// Its second step: claims the records of the quota table, and compares the counters with the
+// inodes.
+Task<Result<>> check_quotas(CheckContext& context);
+// Returns the system record, with the type kUnwritten if it has never been written.
+Task<Result<Metadata>> read_system_sector(const CheckContext& context);
 
 }  // namespace rollfs

@@ -18,7 +18,7 @@ Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber r
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
 Task<Result<>> scan_records(RepairContext& context);
-// A step of scan_records(). The repair outdates their content, and no owner claims their blocks.
+// A step of scan_records(). Keeps only the quota limits, since the repair outdates the rest.
 Task<Result<>> erase_system_files(RepairContext& context);
 // A step of scan_records(): claims the blocks of one inode, and notes its corrections.
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode);
@@ -36,6 +36,9 @@ Task<Result<>> find_owners_of_unused_blocks(RepairContext& context);
 // Creates lost+found, and reports and writes every inode in `context.rewrites`, with new metadata
 // in unclaimed units. The write of the inode record switches from the old metadata to the new.
 Task<Result<>> rewrite_inodes(RepairContext& context);
+
+// Writes a new quota table from `context.quota_usage`.
+Task<Result<>> rebuild_quota_table(RepairContext& context);
 
 // Makes the bitmaps and the group headers match the claims.
 Task<Result<>> rebuild_groups(RepairContext& context);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "format/system_files.h"
 #include "fsck/inode_writer.h"
 #include "fsck/lost_and_found.h"
 #include "fsck/repair_passes.h"
@@ -19,11 +20,15 @@ void plan_copies_of_shared_blocks(RepairContext& context, GroupIndex group,
   const Claim* farthest = nullptr;
   for (const Claim& claim : context.groups[group].get_claims(UnitKind::kBlock)) {
     if (farthest != nullptr && claim.first_index < farthest->get_end()) {
-      const RecordNumber number = claim.owner.get_inode_number();
+      RecordNumber number = claim.owner.get_inode_number();
+      RecordNumber other_number = farthest->owner.get_inode_number();
+      if (number == kSystemRecord) {
+        std::swap(number, other_number);  // The quota limits stay where they are.
+      }
       const UnitRange shared{first_block + claim.first_index,
                              std::min(claim.get_end(), farthest->get_end()) - claim.first_index};
       context.rewrites[number].shared_blocks.push_back(shared);
-      conflicts[{number, farthest->owner.get_inode_number()}] += shared.count;
+      conflicts[{number, other_number}] += shared.count;
     }
     if (farthest == nullptr || claim.get_end() > farthest->get_end()) {
       farthest = &claim;

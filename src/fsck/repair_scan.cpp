@@ -111,6 +111,7 @@ Task<Result<>> scan_group(RepairContext& context, GroupIndex group) {
 }  // namespace
 
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode) {
+  add_charge(context.quota_usage, get_quota_charge(number, inode.fields));
   if (inode.fields.has_extents_past_end || inode.fields.has_unfinished_hole()) {
     context.slots.truncations.emplace(number, inode.fields.generation);
   }

@@ -58,6 +58,11 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
       context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
       context.slots.free_records.insert(entry.number);
       break;
+    case SlotEntryKind::kQuota:
+      if (const std::optional<QuotaCounter> counter = decode_quota_counter(entry)) {
+        context.quota_totals[counter->key].get_counter(counter->index) += counter->value;
+      }
+      break;
     case SlotEntryKind::kOrphan:
       context.slots.orphans.push_back({.slot = slot, .id = {entry.number, entry.detail}});
       break;

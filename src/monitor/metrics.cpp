@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "monitor/cluster_query.h"
-#include "node/control/control_client.h"
+#include "monitor/health.h"
 #include "node/control/control_protocol.h"
 #include "node/control/inspection_protocol.h"
 
@@ -21,17 +21,25 @@ struct MetricDefinition {
 constexpr auto kMetrics = std::to_array<MetricDefinition>({
     {"up", "is_up", "1 if the daemon answers"},
     {"serving", "is_serving", "1 if the node is a member and serves the mount"},
+    {"health", "health_level", "The verdict of `rollfs status`: 0 ok, 1 warning, 2 critical"},
     {"coordinator", "is_coordinator", "1 if the node is the coordinator"},
     {"lease_remaining_seconds", "remaining_lease_ms", "Calls stall while this is 0"},
     {"rejoins_total", "rejoin_count", "Times that the node lost its membership and rejoined"},
     {"members", "member_count", "Members of the cluster"},
     {"suspect_members", "suspect_count", "Members that the coordinator has failed to reach"},
     {"pending_recoveries", "recovery_count", "Evicted nodes whose logs await replay"},
+    {"absent_nodes", "absent_count", "Former members that are lost or unmounted"},
     {"withheld_ranges", "withheld_range_count", "Unused ranges that a late write may hit"},
     {"redirections", "redirection_count", "Metadata ranges in spare space, for the same reason"},
     {"pending_requests", "pending_request_count", "Unanswered requests of the kernel"},
     {"oldest_request_seconds", "oldest_request_ms", "Age of the oldest unanswered request"},
     {"io_errors_total", "io_error_count", "Requests that failed with EIO"},
+    {"no_space_errors_total", "no_space_error_count", "Requests that failed with ENOSPC"},
+    {"quota_errors_total", "quota_error_count", "Requests that failed with EDQUOT"},
+    {"volume_used_bytes", "used_bytes", "Allocated space of the volume"},
+    {"volume_max_bytes", "max_bytes", "Capacity of the volume"},
+    {"volume_used_inodes", "used_inodes", "Allocated inodes of the volume"},
+    {"volume_max_inodes", "max_inodes", "Inodes that the volume can have"},
     {"damaged_files", "damaged_file_count", "Files and structures that are known to be damaged"},
     {"read_bytes_total", "read_bytes", "Bytes returned by read requests"},
     {"written_bytes_total", "written_bytes", "Bytes accepted by write requests"},
@@ -62,12 +70,18 @@ std::string format_label(std::string_view name, std::string value) {
 
 // Returns the status and the activity in one object.
 Json sample_mount(const std::filesystem::path& mountpoint) {
-  const Result<Json> status = request_status(mountpoint);
+  const Result<Json> status = request_status_with_health(mountpoint);
   if (!status) {
     return {{"is_up", false}};
   }
   Json values = query_daemon(mountpoint, {{"name", kActivityQuery}}).value_or(Json::object());
   values.update(*status);
+  values.update(status->value("space", Json::object()));
+  const std::string verdict = status->at("health").at("verdict");
+  values["health_level"] = std::ranges::find(kVerdicts, verdict) - kVerdicts.begin();
+  if (status->contains("absent_nodes")) {
+    values["absent_count"] = status->at("absent_nodes").size();
+  }
   const Json& members = status->at("members");
   values.update(
       {{"is_up", true},
@@ -149,6 +163,35 @@ void write_damaged_files(MetricWriter& writer) {
                       });
 }
 
+void write_problems(MetricWriter& writer) {
+  writer.write_family("problems", "gauge", "Problems that `rollfs status` lists, by kind", "health",
+                      [&](const MountSample& mount, const Json& health) {
+                        std::map<std::string, int> counts;
+                        for (const Json& problem : health.at("problems")) {
+                          ++counts[problem.at("kind")];
+                        }
+                        for (const auto& [kind, count] : counts) {
+                          writer.write_sample(mount.label + "," + format_label("kind", kind),
+                                              count);
+                        }
+                      });
+}
+
+void write_quotas(MetricWriter& writer, const std::string& field, std::string_view help) {
+  writer.write_family(
+      "quota_" + field, "gauge", help, "quotas", [&](const MountSample& mount, const Json& quotas) {
+        for (const Json& quota : quotas) {
+          if (!quota.at(field).is_null()) {
+            writer.write_sample(
+                fmt::format("{},{},{},{}", mount.label, format_label("type", quota.at("type")),
+                            format_label("id", quota.at("id").dump()),
+                            format_label("name", quota.at("name"))),
+                quota.at(field));
+          }
+        }
+      });
+}
+
 void write_operation_totals(MetricWriter& writer, std::string_view name, std::string_view help,
                             const std::string& field) {
   writer.write_family(
@@ -188,6 +231,11 @@ std::string collect_metrics(const std::vector<std::filesystem::path>& mountpoint
   write_scalars(writer);
   write_versions(writer);
   write_damaged_files(writer);
+  write_problems(writer);
+  write_quotas(writer, "used_bytes", "Space of a directory, user or group that has a quota");
+  write_quotas(writer, "max_bytes", "Its limit");
+  write_quotas(writer, "used_inodes", "Inodes of a directory, user or group that has a quota");
+  write_quotas(writer, "max_inodes", "Their limit");
   write_operation_totals(writer, "requests_total", "Answered requests of the kernel", "count");
   write_operation_totals(writer, "request_seconds_total", "Time spent on them", "seconds");
   write_latency_histogram(writer);

@@ -20,7 +20,12 @@ void merge_file(const Json& node, const Json& file, Json& orphan) {
   } else if (orphan["size"].is_null()) {
     orphan["size"] = file.value("last_seen_size", Json());
   }
-  orphan["path"] = file.value("path", orphan["path"]);
+  orphan["uid"] = file.value("uid", orphan["uid"]);
+  if (file.contains("path")) {
+    // The kernel names the dentry of an O_TMPFILE file "/" or "#INODE".
+    std::string path = file.at("path");
+    orphan["path"] = path.ends_with("//") ? path.replace(path.size() - 1, 1, "(unnamed)") : path;
+  }
   if (!file.contains("processes")) {
     return;
   }
@@ -41,6 +46,7 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
     for (Json orphan : answer.at("orphans")) {
       orphan.update({{"responsible_node_id", slot},
                      {"size", nullptr},
+                     {"uid", nullptr},
                      {"path", nullptr},
                      {"holders", Json::array()}});
       orphans.push_back(std::move(orphan));
@@ -63,6 +69,10 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
       is_truncated |= entry.at(1).value("is_truncated", false);
     }
   }
+  UserNames user_names;
+  for (Json& orphan : orphans) {
+    orphan["user"] = orphan["uid"].is_null() ? Json() : Json(user_names.get_name(orphan["uid"]));
+  }
   std::ranges::sort(orphans, std::greater(), get_age);
   return {{"orphan_count", orphan_count},
           {"orphans", orphans},
@@ -71,12 +81,14 @@ Json list_cluster_orphans(ClusterQuery& cluster) {
 }
 
 std::string format_orphan_listing(const Json& listing) {
-  std::vector<TableRow> rows = {{"INODE", "SIZE", "AGE", "OPEN ON NODE", "COMMAND", "FORMER PATH"}};
+  std::vector<TableRow> rows = {
+      {"INODE", "SIZE", "AGE", "USER", "OPEN ON NODE", "COMMAND", "FORMER PATH"}};
   for (const Json& orphan : listing.at("orphans")) {
     const auto add_row = [&](const std::string& node, const std::string& command) {
       const Json& size = orphan.at("size");
       rows.push_back({orphan.at("inode").dump(), size.is_null() ? "-" : format_size(size),
-                      format_age(get_age(orphan)), node, command, format_cell(orphan.at("path"))});
+                      format_age(get_age(orphan)), format_cell(orphan.at("user")), node, command,
+                      format_cell(orphan.at("path"))});
     };
     if (orphan.at("holders").empty()) {
       add_row("-", "-");

@@ -142,7 +142,7 @@ TEST_F(GoldenBytesTest, InodeOfFormat2) {
                            .is_system_file = true,
                            .is_sealed = true,
                            .seals_on_close = true,
-                           .quota_phase = true,
+                           .is_project_root = true,
                            .write_intent = 0x41,
                            .data_version = 0x42,
                            .xattr_checksum = 0x43,

@@ -42,11 +42,11 @@ class FullVolumeChangeTest : public SeededFilesystemTest {
       ++file_count;
     }
     fill_free_space();
-    for (Result<> result; result;) {
+    while (probes_.get_count("fs.block_zeroed_in_place") == 0) {
       const InodeId id =
           require_value(get_node(0).open_file(fmt::format("/small-{}", --file_count)));
-      for (uint64_t offset = 1; result && offset < kSize; offset += 2 * kBlockSize) {
-        result = change_range(id, {.offset = offset, .size = 1, .zeroes_data = true});
+      for (uint64_t offset = 1; offset < kSize; offset += 2 * kBlockSize) {
+        require_value(change_range(id, {.offset = offset, .size = 1, .zeroes_data = true}));
       }
     }
   }
@@ -72,9 +72,7 @@ class FullVolumeChangeTest : public SeededFilesystemTest {
       return {};
     }
     if (choice < 40) {  // Frees no block, and can need an extent node.
-      const Result<> result =
-          change_range(file.id, {.offset = offset + 1, .size = 1, .zeroes_data = true});
-      return get_error_code(result) == ENOSPC ? Result<>() : result;
+      return change_range(file.id, {.offset = offset + 1, .size = 1, .zeroes_data = true});
     }
     const uint64_t block_count = choice < 98 ? 1 : std::min(run_length, kMaxWriteBlockCount);
     return get_node(0).write_data(file.id, offset, std::string(block_count * kBlockSize, 'w'));

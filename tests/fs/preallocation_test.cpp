@@ -163,7 +163,9 @@ TEST_P(PreallocationTest, HolesThatAreReservedForAMappingCountAsUsed) {
   ASSERT_OK(node.run_task(filesystem.reserve_range(file_, 0, kMiB)));
   ASSERT_OK(node.write_data(file_, 0, "x"));
   cluster_->advance_clock(1s);
-  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (kMiB / kBlockSize) - ExtentTree::count_max_added_nodes((kMiB / kBlockSize) - 1, 1));
+  EXPECT_EQ(get_free_space(1).block_count,
+            empty_space_.block_count - (kMiB / kBlockSize) -
+                ExtentTree::count_max_added_nodes((kMiB / kBlockSize) - 1, 1));
   filesystem.unpin_file(file_);
   cluster_->advance_clock(1s);
   EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - 1);
@@ -182,7 +184,8 @@ TEST_P(PreallocationTest, ScatteredStoresToMappedHolesLeaveTheReserve) {
   Filesystem& filesystem = node.get_mount().get_filesystem();
   ASSERT_OK(node.run_task(filesystem.pin_file(file_)));
   for (uint64_t index = 0; index < kHoleCount; ++index) {
-    ASSERT_OK(node.run_task(filesystem.reserve_range(file_, (index * kStride) + kMiB, 2 * kBlockSize)));
+    ASSERT_OK(
+        node.run_task(filesystem.reserve_range(file_, (index * kStride) + kMiB, 2 * kBlockSize)));
   }
   constexpr uint64_t kSpareBlockCount = 12;
   ASSERT_OK(node.write_file("/spare", std::string(kSpareBlockCount * kBlockSize, 's')));

@@ -84,7 +84,10 @@ TEST_P(RemovalReserveTest, ZeroingSucceedsWithoutAnyFreeExtentNode) {
   const std::array<RangeChange, 3> changes{
       {{.offset = kBlockSize - 5, .size = 10, .zeroes_data = true},
        {.size = kBlockSize, .allocates_space = true, .zeroes_data = true},
-       {.offset = kBlockSize - 5, .size = kBlockSize + 10, .allocates_space = true, .zeroes_data = true}}};
+       {.offset = kBlockSize - 5,
+        .size = kBlockSize + 10,
+        .allocates_space = true,
+        .zeroes_data = true}}};
   for (uint64_t index = 0; index < file_count_; ++index) {
     ASSERT_OK(zero_ranges(get_node(index / 100 % 2), index, changes.at(index % changes.size())));
   }

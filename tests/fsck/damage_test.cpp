@@ -318,7 +318,8 @@ TEST_F(DamageTest, FindsWrongSlotCounters) {
 
 TEST_F(DamageTest, FindsWrongBlockCount) {
   editor_.edit_inode(fragmented_.number, [](InodeRecord& inode) { ++inode.fields.block_count; });
-  EXPECT_EQ(expect_problem("40 blocks, but the block count is 41").problem_count, 1);
+  // The other two are the quota counters of its user and its group.
+  EXPECT_EQ(expect_problem("40 blocks, but the block count is 41").problem_count, 3);
 }
 
 TEST_F(DamageTest, FindsOverlappingExtentNodes) {

@@ -5,6 +5,7 @@
 #include "format/format_fixture.h"
 #include "format/heartbeat.h"
 #include "format/pending_names.h"
+#include "format/quota.h"
 #include "format/system_files.h"
 #include "format/view_codec.h"
 #include "format/xattrs.h"
@@ -92,6 +93,19 @@ class MetadataTargets : FormatSamples {
                             decode_system_record, encode_system_record),
         make_payload_target(MetadataType::kSystemBlock, SystemBlock{{0x2000, 1}, Bytes(1)},
                             decode_system_block, encode_system_block),
+        make_payload_target(
+            MetadataType::kQuotaNode, QuotaNode{{{QuotaKey{}, {{1, 2}}}}, {3}},
+            [](const Metadata& record, const Superblock& layout) {
+              return decode_quota_node(record.payload, layout);
+            },
+            encode_quota_node),
+        make_payload_target(
+            MetadataType::kSystemBlock,
+            QuotaLimits{{{QuotaKey{}, {}}}, ProjectAssignment{0, 1, kRootInode, {kRootInode}}},
+            [](const Metadata& file, const Superblock& layout) {
+              return decode_quota_limits(file.payload, layout);
+            },
+            encode_quota_limits),
         make_payload_target(MetadataType::kSlotHeader, slot_header_, decode_slot_header,
                             encode_slot_header),
         make_payload_target(MetadataType::kSlotTable, slot_entries_, decode_slot_sector,

@@ -106,7 +106,8 @@ TEST_F(MonitoringTest, NamesProcessesThatKeepOrphans) {
     EXPECT_EQ(orphan["holders"][0]["node_id"], get_node_id(1));
     EXPECT_EQ(orphan["holders"][0]["pid"], ::getpid());
   }
-  EXPECT_THAT(run_on_node(2, "orphans"), ContainsRegex("12.1 KiB .* mount_test .*/opened\n"));
+  EXPECT_THAT(run_on_node(2, "orphans"),
+              ContainsRegex("12.1 KiB .* root .* mount_test .*/opened\n"));
   file = {};
   ASSERT_SYSCALL(::munmap(mapping, kSize));
   EXPECT_TRUE(wait_until(

@@ -11,6 +11,7 @@
 #include "node/fault_trigger.h"
 #include "node/history_checker.h"
 #include "node/log_checker.h"
+#include "node/quota_checker.h"
 #include "node/random_client.h"
 #include "rpc/protocol_version.h"
 #include "sim/seeded_random.h"
@@ -35,6 +36,7 @@ struct Configuration {
   SimulatedClusterOptions cluster;
   size_t clients_per_node = 0;
   bool is_nearly_full = false;
+  bool has_quotas = false;  // Their limits are nearly reached.
   bool has_faults = false;
   bool has_upgrades = false;
   bool has_planted_stall = false;
@@ -138,8 +140,8 @@ class ClusterSimulation {
     workload_.has_upgrades = configuration.has_upgrades;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
     workload_.creates_after_batch = configuration.creates_after_batch;
-    workload_.may_run_out_of_space =
-        configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
+    workload_.may_run_out_of_space = configuration.has_quotas || configuration.is_nearly_full ||
+                                     configuration.orphan_batch_size == kOrphanCountToFillTable;
     if (cluster_.get_superblock().has_format_2) {
       faults_.enable_late_writes(kMaxWriteDelay);
     }
@@ -188,6 +190,9 @@ class ClusterSimulation {
       const uint64_t free_size = (256 * kKiB) + generate_below(4 * kMiB);
       TRY(node.write_file("/filler",
                           std::string((usage.free_blocks * usage.block_size) - free_size, 'f')));
+    }
+    if (configuration_.has_quotas) {
+      TRY(quotas_.set_limits(node, static_cast<int64_t>(16 + generate_below(500))));
     }
     return node.stop();
   }
@@ -496,6 +501,7 @@ class ClusterSimulation {
   std::deque<LoadedNode> nodes_;
   FaultInjector faults_;
   EvictionChecker evictions_;
+  QuotaChecker quotas_{cluster_, workload_};
   std::vector<std::string> events_;
   std::vector<InjectedFault> injected_faults_;  // Of the current episode.
   // An interval in which a node does not run or cannot use the disk.
@@ -516,6 +522,14 @@ Result<uint64_t> run_cluster_simulation(uint64_t seed) {
 Result<uint64_t> run_stalling_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_planted_stall = true;
+  return ClusterSimulation(configuration).run();
+}
+
+Result<uint64_t> run_quota_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.has_quotas = true;
+  configuration.cluster.initial_protocol.reset();
+  configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();
 }
 

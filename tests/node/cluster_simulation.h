@@ -22,6 +22,8 @@ Result<uint64_t> run_cluster_simulation(uint64_t seed);
 Result<uint64_t> run_stalling_simulation(uint64_t seed);
 // The same, but a create follows the closes of each batch of orphans.
 Result<uint64_t> run_throttled_simulation(uint64_t seed);
+// As run_cluster_simulation(), close to the limits of two quotas, which no grant may exceed.
+Result<uint64_t> run_quota_simulation(uint64_t seed);
 // The same, but every mount has the model of the kernel's caches, which ignores `ignored_callback`.
 Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,
                                              std::optional<CacheCallback> ignored_callback);

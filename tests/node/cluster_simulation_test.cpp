@@ -78,6 +78,16 @@ TEST(ClusterSimulationTest, KeepsItsPromisesWhileTheReclaimThrottlesCreation) {
   EXPECT_GT(probes.get_count("fs.creation_throttled"), 0);
 }
 
+TEST(ClusterSimulationTest, KeepsItsQuotasUnderRandomFaults) {
+  const ProbeCounter probes;
+  const SeedSelection selection(1, 6);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(run_quota_simulation(seed)) << "seed " << seed;
+    EXPECT_OK(run_quota_simulation(kFirstUpgradeSeed + seed)) << "upgrades with seed " << seed;
+  }
+  EXPECT_GT(probes.get_count("fs.quota_recalled"), 0);
+}
+
 TEST(ClusterSimulationTest, KeepsItsPromisesDuringLiveUpgrades) {
   for (uint64_t seed = kFirstUpgradeSeed + 8; seed < kFirstUpgradeSeed + 32; ++seed) {
     run_seed(seed);

@@ -79,6 +79,7 @@ TEST_F(LostWriteTest, StaleSlotTableLetsNoFileBeOverwritten) {
 }
 
 TEST_F(LostWriteTest, FsckFindsAStaleSlotTableWithTheRightEntryCount) {
+  ASSERT_OK(writer_.write_file("/first", "data"));  // Gives each quota counter its entry.
   const InodeId id = writer_.create_file("/file").value();
   const uint64_t offset = superblock_.get_slot_table_offset(writer_.get_status().id->slot);
   const Bytes stale_sector = read_sector_after_checkpoint(offset);

@@ -73,12 +73,12 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
     return;
   }
   operation.is_outcome_known = true;
-  operation.error_code = error.code;
+  operation.error_code = error.code == EDQUOT ? ENOSPC : error.code;
   // Only a full slot table can refuse a write to preallocated blocks.
   const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
                            workload_.orphan_batch_size == 0;
-  if (error.code == ENOSPC && workload_.may_run_out_of_space && may_need_space(operation.kind) &&
-      !is_reserved) {
+  if (operation.error_code == ENOSPC && workload_.may_run_out_of_space &&
+      may_need_space(operation.kind) && !is_reserved) {
     count_probe("workload.out_of_space");
     return;
   }

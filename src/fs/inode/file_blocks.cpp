@@ -26,6 +26,15 @@ bool has_journaled_block(const Inode& inode, uint64_t begin, uint64_t end) {
   return inode.journaled_blocks.lower_bound(begin) != inode.journaled_blocks.lower_bound(end);
 }
 
+uint64_t count_journaled_holes(const Inode& inode, const BlockLayout& layout) {
+  const ScratchJournal::FileBlocks& journaled = inode.journaled_blocks;
+  uint64_t count = 0;
+  for (const BlockInterval& hole : layout.holes) {
+    count += std::distance(journaled.lower_bound(hole.begin), journaled.lower_bound(hole.end));
+  }
+  return count;
+}
+
 Reservation take_reserved_holes(const Inode& inode, const BlockLayout& layout) {
   return inode.hole_reservation ? inode.hole_reservation->take_holes(layout) : Reservation();
 }
@@ -53,6 +62,10 @@ Result<> check_unwritten_blocks(const Superblock& superblock, const BlockLayout&
 
 }  // namespace
 
+QuotaCharge FileData::make_block_charge(const Inode& inode, uint64_t block_count) {
+  return {get_quota_owners(inode.get_fields()), {.block_count = static_cast<int64_t>(block_count)}};
+}
+
 Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   CO_TRY(co_await finish_truncation(inode));
   CO_TRY(co_await inode.extents.load(begin, end));
@@ -72,13 +85,21 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
     inode.hole_reservation = std::make_shared<HoleReservation>();
   }
   HoleReservation& reserved = *inode.hole_reservation;
-  // release_blocks() can run during the wait.
+  // release_blocks() can run during the waits.
+  const uint64_t growth_count = count_unreserved_holes(inode, layout);
+  QuotaReservation quota = CO_TRY(co_await quotas_.reserve(make_block_charge(inode, growth_count)));
   Reservation reservation;
   const uint64_t mapped_count = inode.get_fields().block_count;
   reserved.release_nodes(inode.extents, mapped_count);
   while (reservation.get_count() < reserved.count_missing(layout, mapped_count)) {
     reservation.merge(CO_TRY(co_await space_.reserve(
-        reserved.count_missing(layout, mapped_count) - reservation.get_count(), SpacePriority::kGrowth)));
+        reserved.count_missing(layout, mapped_count) - reservation.get_count(),
+        SpacePriority::kGrowth)));
+  }
+  quota = {};
+  if (count_unreserved_holes(inode, layout) > growth_count) {
+    reservation = {};
+    co_return co_await reserve_blocks(inode, begin, end);
   }
   reserved.add_holes(layout, mapped_count, std::move(reservation));
   update_dirty_reservation(inode);
@@ -113,7 +134,7 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
   }
   std::optional<Reservation> reservation =
       space_.try_reserve(size / kBlockSize, SpacePriority::kGrowth);
-  if (!reservation) {
+  if (!reservation || !quotas_.try_reserve(make_block_charge(*inode, size / kBlockSize))) {
     return false;
   }
   Buffer blocks =
@@ -127,15 +148,10 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
 
 void FileData::insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                    Reservation reservation) {
-  const ScratchJournal::FileBlocks& journaled = inode.journaled_blocks;
   const BlockLayout layout =
       inspect_blocks(inode.extents, first_block, first_block + (data.size() / kBlockSize));
-  inode.journaled_hole_count =
-      (journaled.empty() ? 0 : inode.journaled_hole_count) + layout.hole_count;
-  for (const BlockInterval& hole : layout.holes) {
-    inode.journaled_hole_count -=
-        std::distance(journaled.lower_bound(hole.begin), journaled.lower_bound(hole.end));
-  }
+  inode.journaled_hole_count = (inode.journaled_blocks.empty() ? 0 : inode.journaled_hole_count) +
+                               layout.hole_count - count_journaled_holes(inode, layout);
   journal_.add_blocks(inode.get_id(), first_block, data.get_span());
   inode.data.insert_dirty(first_block, std::move(data));
   inode.dirty_reservation.merge(std::move(reservation));
@@ -181,6 +197,13 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     }
   }
   const uint64_t growth_count = count_unreserved_holes(inode, layout);
+  // The blocks of an earlier incarnation's journal have been admitted, and must not be lost.
+  const uint64_t admitted_count =
+      journal_.find_inherited_file(inode.get_id()) != nullptr
+          ? growth_count
+          : std::min(growth_count, count_journaled_holes(inode, layout));
+  QuotaReservation quota =
+      CO_TRY(co_await quotas_.reserve(make_block_charge(inode, growth_count - admitted_count)));
 
   Result<Reservation> result = make_error(ENOSPC);
   if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
@@ -189,6 +212,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
                                      priority);
   }
   if (has_ample_space && !result && space_.is_probably_full()) {
+    quota = {};
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   if (overwrite != nullptr && !result && result.error().code == ENOSPC &&
@@ -201,10 +225,12 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   if (result && !stays_in_cache && has_journaled_block(inode, first_block, end_block)) {
     result = Reservation();
     CO_TRY(co_await write_back(inode));
+    quota = {};
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   if (result && count_unreserved_holes(inode, layout) > growth_count) {
     result = Reservation();  // release_blocks() has run during the wait.
+    quota = {};
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
   }
   Reservation reservation = CO_TRY(std::move(result));
@@ -277,9 +303,9 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
                    reservation, options);
     }
     const Extent part = extent.clip_to(first_block, end_block);
-    stage_in_borrowed_blocks(
-        inode, {part.key, slice_blocks(data, part.key - first_block, part.length)}, options,
-        overwrite);
+    stage_in_borrowed_blocks(inode,
+                             {part.key, slice_blocks(data, part.key - first_block, part.length)},
+                             options, overwrite);
   }
   for (const BlockInterval& hole : layout.holes) {
     stage_blocks(inode, hole.begin,
@@ -290,8 +316,8 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
 }
 
 // `run` lies within one extent.
-void FileData::stage_in_borrowed_blocks(Inode& inode, const FileCache::Run& run, StagingOptions options,
-                                        InPlaceOverwrite& overwrite) {
+void FileData::stage_in_borrowed_blocks(Inode& inode, const FileCache::Run& run,
+                                        StagingOptions options, InPlaceOverwrite& overwrite) {
   for (const Extent& original : stage_and_map_blocks(inode, run.first_block, run.data,
                                                      overwrite.borrowed.reservation, options)) {
     overwrite.parts.push_back(
@@ -308,7 +334,8 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
     if (!extent.is_unwritten) {
       continue;
     }
-    const bool can_split = !volume_.has_format_2() || inode.extents.has_leaf_capacity(extent.key, 0);
+    const bool can_split =
+        !volume_.has_format_2() || inode.extents.has_leaf_capacity(extent.key, 0);
     const uint64_t extent_end = can_split ? std::min(extent.get_end(), file_end) : extent.get_end();
     for (uint64_t block = extent.key; block < extent_end; block += kChunkBlockCount) {
       count_probe("fs.unwritten_extent_filled");
@@ -429,6 +456,7 @@ Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
   for (const Extent& extent : replaced) {
     fields.block_count -= extent.length;
   }
+  inode.update_charge();
   return replaced;
 }
 

@@ -51,7 +51,7 @@ Result<> check_has_data(const Inode& inode) {
 
 FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
                    InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
-                   OpenFiles& open_files)
+                   OpenFiles& open_files, QuotaManager& quotas)
     : volume_(volume),
       table_(table),
       space_(space),
@@ -60,6 +60,7 @@ FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCa
       references_(references),
       predictor_(predictor),
       open_files_(open_files),
+      quotas_(quotas),
       read_ahead_(volume, cache.get_max_capacity(), std::bind_front(&FileData::read_blocks, this)) {
   volume.set_hooks(LockType::kInode, *this);
   tasks_.spawn(write_back_during_shortages());
@@ -445,6 +446,7 @@ Task<Result<>> FileData::commit_write(Inode& inode) {
 }
 
 void FileData::update_dirty_reservation(Inode& inode) {
+  inode.update_charge();
   inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count() +
                                     count_write_back_nodes(inode, volume_.superblock));
   if (inode.hole_reservation) {
@@ -478,6 +480,7 @@ Task<Result<>> FileData::write_back(Inode& inode) {
     CO_TRY(co_await inode.extents.load(run.first_block - std::min<uint64_t>(run.first_block, 1),
                                        block));
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    inode.journaled_hole_count -= inspect_blocks(inode.extents, run.first_block, block).hole_count;
     stage_blocks(inode, run.first_block, std::move(run.data), inode.dirty_reservation);
   }
   if (!inode.journaled_blocks.empty()) {

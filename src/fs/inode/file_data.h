@@ -11,7 +11,7 @@
 #include "fs/policy/lock_predictor.h"
 #include "fs/policy/read_ahead.h"
 #include "fs/policy/write_contention.h"
-#include "fs/space/space_manager.h"
+#include "fs/quota/quota_manager.h"
 
 namespace rollfs {
 
@@ -40,7 +40,7 @@ class FileData : private LockHooks {
  public:
   FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
            InodeCache& inodes, ReferenceTable& references, LockPredictor& predictor,
-           OpenFiles& open_files);
+           OpenFiles& open_files, QuotaManager& quotas);
 
   void set_remote_reader(RemoteReader& reader) { remote_reader_ = &reader; }
   RemoteReader& get_remote_reader() { return *remote_reader_; }
@@ -148,6 +148,7 @@ class FileData : private LockHooks {
   Task<> write_back_during_shortages();
 
   // file_blocks.cpp
+  static QuotaCharge make_block_charge(const Inode& inode, uint64_t block_count);
   bool can_cache_data(const Inode& inode, uint64_t size);
   // Writes to a file that exists only in the cache. Returns false if that needs a read or a wait.
   bool try_append_in_cache(const LockedInode& inode, uint64_t offset, ByteSpan data,
@@ -161,7 +162,7 @@ class FileData : private LockHooks {
   Task<Result<>> move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts);
   Task<Result<>> fill_unwritten_extents(Inode& inode, uint64_t begin, uint64_t end);
   void stage_in_borrowed_blocks(Inode& inode, const FileCache::Run& run, StagingOptions options,
- InPlaceOverwrite& overwrite);
+                                InPlaceOverwrite& overwrite);
   void stage_blocks(Inode& inode, uint64_t first_block, Buffer data, Reservation& reservation,
                     StagingOptions options = {});
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
@@ -179,10 +180,15 @@ class FileData : private LockHooks {
 
   // file_ranges.cpp
   Task<Result<>> preallocate(Inode& inode, const RangeChange& change);
-  Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end);
-  Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks);
-  Task<Result<InPlaceOverwrite>> stage_zeroed_blocks(Inode& inode, std::vector<FileCache::Run> blocks, uint64_t freed_begin, uint64_t freed_end);
-  Task<Result<Reservation>> prepare_zeroing(Inode& inode, Extents& extents, uint64_t begin, uint64_t end);
+  Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
+                                    QuotaReservation& quota);
+  Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end,
+                                            bool keeps_blocks);
+  Task<Result<InPlaceOverwrite>> stage_zeroed_blocks(Inode& inode,
+                                                     std::vector<FileCache::Run> blocks,
+                                                     uint64_t freed_begin, uint64_t freed_end);
+  Task<Result<Reservation>> prepare_zeroing(Inode& inode, Extents& extents, uint64_t begin,
+                                            uint64_t end);
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
   Task<Result<>> finish_hole(Inode& inode);
 
@@ -194,6 +200,7 @@ class FileData : private LockHooks {
   ReferenceTable& references_;
   LockPredictor& predictor_;
   OpenFiles& open_files_;
+  QuotaManager& quotas_;
   RemoteReader* remote_reader_ = nullptr;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;

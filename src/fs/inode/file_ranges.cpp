@@ -108,9 +108,9 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   const uint64_t old_size = inode->get_fields().size;
   InPlaceOverwrite overwrite;
   if (change.zeroes_data && (change.offset < old_size || inode->get_fields().block_count > 0)) {
-    overwrite = CO_TRY(co_await start_hole(*inode, change.offset,
-                               end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
-                               change.allocates_space));
+    overwrite = CO_TRY(co_await start_hole(
+        *inode, change.offset, end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
+        change.allocates_space));
   } else {
     CO_TRY(co_await volume_.log.wait_for_capacity());
   }
@@ -146,6 +146,8 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
   const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  QuotaReservation quota =
+      CO_TRY(co_await quotas_.reserve(make_block_charge(inode, layout.hole_count)));
   if (!layout.holes.empty()) {
     CO_TRY(co_await space_.check_free_space(layout.hole_count));
   } else if (!change.zeroes_data) {
@@ -153,13 +155,14 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
   }
   CO_TRY(co_await volume_.enable_unwritten_extents());
   for (const BlockInterval& hole : layout.holes) {
-    CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.end));
+    CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.end, quota));
   }
   co_return {};
 }
 
 // No block of [begin, end) has an extent.
-Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end) {
+Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
+                                            QuotaReservation& quota) {
   CO_TRY(co_await inode.extents.load(begin - std::min<uint64_t>(begin, 1), end));
   while (begin < end) {
     Reservation reservation =
@@ -172,6 +175,7 @@ Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64
       begin += range.count;
     }
     replace_extents(inode, extents.front().key, begin, extents);
+    quota.release_part(make_block_charge(inode, begin - extents.front().key).amount);
   }
   co_return {};
 }
@@ -181,7 +185,8 @@ Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64
 // and free nothing, it overwrites them in place.
 Task<Result<InPlaceOverwrite>> FileData::stage_zeroed_blocks(Inode& inode,
                                                              std::vector<FileCache::Run> blocks,
-                                                             uint64_t freed_begin, uint64_t freed_end) {
+                                                             uint64_t freed_begin,
+                                                             uint64_t freed_end) {
   const Extents freed = CO_TRY(co_await load_overlapping_extents(
       inode.extents, divide_rounding_up(freed_begin, kBlockSize), freed_end / kBlockSize));
   SpacePriority priority = SpacePriority::kRemoval;
@@ -241,7 +246,8 @@ Task<Result<Reservation>> FileData::prepare_zeroing(Inode& inode, Extents& exten
 
 // Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
 // blocks, and records the others as the unfinished hole of the inode.
-Task<Result<InPlaceOverwrite>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end, bool keeps_blocks) {
+Task<Result<InPlaceOverwrite>> FileData::start_hole(Inode& inode, uint64_t begin, uint64_t end,
+                                                    bool keeps_blocks) {
   CO_TRY(co_await write_back(inode));
   const uint64_t inner_begin = std::min(round_up(begin, kBlockSize), end);
   const uint64_t inner_end = std::max(end / kBlockSize * kBlockSize, inner_begin);
@@ -253,8 +259,8 @@ Task<Result<InPlaceOverwrite>> FileData::start_hole(Inode& inode, uint64_t begin
       edges.push_back({block, std::move(data)});
     }
   }
-  InPlaceOverwrite overwrite =
-      CO_TRY(co_await stage_zeroed_blocks(inode, std::move(edges), begin, keeps_blocks ? begin : end));
+  InPlaceOverwrite overwrite = CO_TRY(
+      co_await stage_zeroed_blocks(inode, std::move(edges), begin, keeps_blocks ? begin : end));
   if (inner_begin < inner_end) {
     InodeFields& fields = inode.modify_fields();
     fields.hole_begin = inner_begin / kBlockSize;
@@ -291,7 +297,8 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     if (extents.empty()) {
       break;
     }
-    const uint64_t step_begin = std::exchange(begin, std::min(end, extents.back().get_end()));
+    const uint64_t step_begin = std::max(begin, extents.front().key);
+    begin = std::min(end, extents.back().get_end());
     if (inode.get_fields().hole_keeps_blocks) {
       const Reservation reservation =
           CO_TRY(co_await prepare_zeroing(inode, extents, step_begin, end));
@@ -305,7 +312,7 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     } else {
       const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
       count_probe("fs.hole_leaf_freed");
-      free_blocks(replace_extents(inode, extents.front().key, begin, {}));
+      free_blocks(replace_extents(inode, step_begin, begin, {}));
     }
   }
   InodeFields& fields = inode.modify_fields();

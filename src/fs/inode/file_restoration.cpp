@@ -56,6 +56,9 @@ Task<Result<>> FileData::restore_cached_data(InodeId id) {
     const uint64_t first_block = next->first;
     Buffer run = journal_.copy_run(*blocks, first_block, Filesystem::kMaxTransferSize / kBlockSize);
     next = blocks->lower_bound(first_block + (run.size() / kBlockSize));
+    for (size_t offset = 0; offset < run.size(); offset += kBlockSize) {
+      count_probe("fs.cached_block_restored");
+    }
     CO_TRY(co_await put_blocks(*inode, first_block, std::move(run), SpacePriority::kGrowth));
     cache_.evict_excess();
   }

@@ -1,6 +1,7 @@
 // The part of FileData that writes the scattered dirty pages of a mapping in one transaction.
 #include "base/probe.h"
 #include "fs/inode/file_data.h"
+#include "fs/inode/hole_reservation.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -62,7 +63,16 @@ Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRu
       co_return reservation.error().code == ENOSPC ? Result<bool>(false)
                                                    : Failure(reservation.error());
     }
-    if (!fits_log_entry(pages.size(), table_, volume_.superblock)) {
+    // write() checks the quotas for such a page.
+    const auto has_unreserved_hole = [&](const auto& page) {
+      const BlockLayout layout = inspect_blocks(inode->extents, page.first,
+                                                page.first + (page.second.size() / kBlockSize));
+      return layout.hole_count >
+             (inode->hole_reservation ? inode->hole_reservation->count_reserved(layout) : 0);
+    };
+    if (!fits_log_entry(pages.size(), table_, volume_.superblock) ||
+        (std::ranges::any_of(pages, has_unreserved_hole) &&
+         !quotas_.try_reserve(make_block_charge(*inode, block_count)))) {
       co_return false;
     }
     count_probe("fs.scattered_stores_written");

@@ -31,7 +31,8 @@ class HoleReservation {
   // Returns how many blocks add_holes() needs, in a file with `mapped_count` blocks.
   [[nodiscard]] uint64_t count_missing(const BlockLayout& layout, uint64_t mapped_count) const {
     const uint64_t added_count = layout.hole_count - count_reserved(layout);
-    const uint64_t count = added_count == 0 ? 0 : add_node_count(block_count_ + added_count, mapped_count);
+    const uint64_t count =
+        added_count == 0 ? 0 : add_node_count(block_count_ + added_count, mapped_count);
     return count - std::min(count, reservation_.get_count());
   }
 
@@ -57,8 +58,8 @@ class HoleReservation {
   // Gives the pool one block for each node that `tree` has added since the last call, so that a
   // write on a full volume returns what it has borrowed. Also releases what no hole can need.
   void release_nodes(const ExtentTree& tree, uint64_t mapped_count) {
-    const uint64_t added_count = tree.get_added_node_count() -
-                                 std::exchange(added_node_count_, tree.get_added_node_count());
+    const uint64_t added_count =
+        tree.get_added_node_count() - std::exchange(added_node_count_, tree.get_added_node_count());
     const uint64_t node_count = reservation_.get_count() - block_count_;
     reservation_.shrink_to(std::min(reservation_.get_count() - std::min(added_count, node_count),
                                     add_node_count(block_count_, mapped_count)));

@@ -1,6 +1,7 @@
 #include "fs/inode/inode_cache.h"
 
 #include "base/probe.h"
+#include "fs/inode/hole_reservation.h"
 #include "fs/policy/hint.h"
 #include "runtime/continuation.h"
 
@@ -31,14 +32,15 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 }  // namespace
 
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
-             RecordNumber number, SectorPtr sector, InodeRecord record)
+             QuotaLedger& ledger, RecordNumber number, SectorPtr sector, InodeRecord record)
     : extents(volume, blocks, TreeKind::kFile, number, std::move(record.root)),
       xattrs(volume, blocks, number, {record.fields.xattr_block, record.fields.xattr_checksum}),
       data(cache),
       volume_(volume),
       number_(number),
       sector_(std::move(sector)),
-      fields_(record.fields) {
+      fields_(record.fields),
+      charge_(ledger, get_quota_charge(number, fields_)) {
   extents.enable_eviction(node_cache);
 }
 
@@ -60,8 +62,17 @@ void Inode::raise_data_version() {
   }
 }
 
+// The conversion of an inode and its first charge are thus one transaction.
+void Inode::update_charge() {
+  fields_.has_format_2 |= is_dirty() && volume_.has_format_2();
+  charge_.update(
+      get_quota_charge(number_, fields_),
+      get_dirty_hole_count() + (hole_reservation ? hole_reservation->get_hole_count() : 0));
+}
+
 void Inode::serialize() {
   fields_.has_format_2 |= volume_.has_format_2();
+  update_charge();
   has_durable_link = has_durable_link || fields_.link_count > 0;
   const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/fields_.has_format_2);
   fields_.xattr_block = pointer.block;
@@ -192,7 +203,7 @@ Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, Se
   // Another reader may have loaded the inode meanwhile.
   std::shared_ptr<Inode>& inode = inodes_[number];
   if (!inode) {
-    inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, number,
+    inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                     std::move(sector), std::move(record));
     inode->has_durable_link = inode->get_fields().link_count > 0;
   }
@@ -284,11 +295,12 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
 std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,
                                           Xattrs xattrs) {
   const RecordNumber number = claim.get_number();
-  auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, number,
+  auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                        claim.consume(), InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
   inode->name_state = NameState::kCurrent;
   volume_.log.mark_dirty(*inode);
+  inode->update_charge();
   if (S_ISREG(fields.mode) && fields.link_count > 0) {
     volume_.log.expect_cancellation();
   }
@@ -298,6 +310,7 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
 
 void InodeCache::destroy(Inode& inode) {
   inode.unlink();
+  inode.charge_.update({}, 0);
   inode.xattrs.replace({});
   // A free record has no content, so a file that lives between two commits leaves no net change.
   volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, {});

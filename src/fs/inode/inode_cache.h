@@ -11,6 +11,7 @@
 #include "fs/inode/scratch_journal.h"
 #include "fs/inode/xattr_store.h"
 #include "fs/policy/expiring_set.h"
+#include "fs/quota/quota_ledger.h"
 #include "fs/space/record_pool.h"
 
 namespace rollfs {
@@ -47,7 +48,7 @@ class HoleReservation;
 class Inode : public Serializable {
  public:
   Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
-        RecordNumber number, SectorPtr sector, InodeRecord record);
+        QuotaLedger& ledger, RecordNumber number, SectorPtr sector, InodeRecord record);
 
   [[nodiscard]] InodeId get_id() const { return {number_, fields_.generation}; }
   [[nodiscard]] bool is_directory() const { return S_ISDIR(fields_.mode); }
@@ -81,6 +82,10 @@ class Inode : public Serializable {
   void set_data_loss(DataLoss state);
   // Call it with each change of the data or the size.
   void raise_data_version();
+  // Passes a change of the owners or of the blocks, also the reserved ones, to the quota ledger.
+  // The commit does so too, but a QuotaReservation must not end earlier.
+  void update_charge();
+  [[nodiscard]] QuotaAmount get_charged_amount() const { return charge_.get_amount(); }
 
   ExtentTree extents;
   XattrStore xattrs;
@@ -118,6 +123,7 @@ class Inode : public Serializable {
   RecordNumber number_;
   SectorPtr sector_;
   InodeFields fields_;
+  InodeCharge charge_;
   WriteAheadLog::CommitMark pending_commit_;
   bool may_have_older_home_ = false;  // It comes from the lock value of another node.
 };
@@ -132,8 +138,9 @@ struct LockedInode {
 
 class InodeCache {
  public:
-  InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache)
-      : volume_(volume), blocks_(blocks), records_(records), cache_(cache) {}
+  InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache,
+             QuotaLedger& ledger)
+      : volume_(volume), blocks_(blocks), records_(records), cache_(cache), ledger_(ledger) {}
 
   // Fails with ESTALE if the record no longer holds that inode. In PR, waits for a pending commit.
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
@@ -193,6 +200,7 @@ class InodeCache {
   BlockPool& blocks_;
   RecordPool& records_;
   DataCache& cache_;
+  QuotaLedger& ledger_;
   ExtentNodeCache node_cache_;
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Inode>> inodes_;
   // The evicted inodes whose last use here was a read-modify-write.

@@ -129,6 +129,20 @@ Task<Result<Attributes>> AttributeOperations::lock_times_and_report(LockedFile f
   co_return report_attributes(file);
 }
 
+Task<Result<QuotaReservation>> AttributeOperations::prepare_owners(
+    const Inode& inode, const AttributeChanges& changes) {
+  const InodeFields& fields = inode.get_fields();
+  const QuotaOwners owners(changes.user_id.value_or(fields.user_id),
+                           changes.group_id.value_or(fields.group_id), fields.project_id);
+  if (!volume_.has_format_2() || owners == get_quota_owners(fields)) {
+    co_return {};
+  }
+  // The new accounts take entries of the slot table.
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
+  co_return co_await quotas_.reserve_transfer(get_quota_owners(fields), owners,
+                                              inode.get_charged_amount());
+}
+
 Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
                                                               const AttributeChanges& changes) {
   if (!inode.is_directory() && (changes.size || changes.user_id || changes.group_id)) {
@@ -180,6 +194,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   } else if (inode.is_directory()) {
     CO_TRY(co_await times_.lock_for_reading(file.directory));
   }
+  QuotaReservation quota = CO_TRY(co_await prepare_owners(inode, changes));
   Reservation acl_reservation = CO_TRY(co_await prepare_xattrs(inode, changes));
   const uint64_t old_size = inode.get_fields().size;
   InPlaceOverwrite overwrite;
@@ -203,6 +218,8 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   }
   fields.user_id = changes.user_id.value_or(fields.user_id);
   fields.group_id = changes.group_id.value_or(fields.group_id);
+  inode.update_charge();
+  quota = {};
   fields.access_time = resolve_time(changes.access_time.value_or(fields.access_time), now);
   fields.modification_time = resolve_time(
       changes.modification_time.value_or(changes.size ? now : fields.modification_time), now);

@@ -9,14 +9,16 @@ namespace rollfs {
 class AttributeOperations {
  public:
   AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,
-                      DirectoryCache& directories, DirectoryTimes& times, DirectorySharing& sharing)
+                      DirectoryCache& directories, DirectoryTimes& times, DirectorySharing& sharing,
+                      QuotaManager& quotas)
       : volume_(volume),
         space_(space),
         inodes_(inodes),
         files_(files),
         directories_(directories),
         times_(times),
-        sharing_(sharing) {}
+        sharing_(sharing),
+        quotas_(quotas) {}
 
   Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
@@ -40,6 +42,9 @@ class AttributeOperations {
   Task<Result<Attributes>> lock_times_and_report(LockedFile file);
   // Requires DirectoryTimes::lock_for_reading() for a directory.
   Attributes report_attributes(const LockedFile& file);
+  // Reserves the charge of `inode` for the owners that `changes` gives it.
+  Task<Result<QuotaReservation>> prepare_owners(const Inode& inode,
+                                                const AttributeChanges& changes);
   // Returns the reservation for an update of the access ACL, if `changes` can need one.
   Task<Result<Reservation>> prepare_xattrs(Inode& inode, const AttributeChanges& changes);
 
@@ -50,6 +55,7 @@ class AttributeOperations {
   DirectoryCache& directories_;
   DirectoryTimes& times_;
   DirectorySharing& sharing_;
+  QuotaManager& quotas_;
 };
 
 }  // namespace rollfs

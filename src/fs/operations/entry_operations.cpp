@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
+#include "fs/quota/project_rules.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -169,21 +170,31 @@ Task<Result<LockedInode>> lock_parent(const NamespaceServices& services, InodeId
       });
 }
 
-// Authorizes `file`, applies what it inherits from `parent` to its mode and group, and returns its
-// ACLs.
-Task<Result<Xattrs>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
-                                         NewFile& file) {
-  return and_then(
-      lock_parent(services, parent), [&services, &file](LockedInode&& locked) -> Result<Xattrs> {
-        const LockedInode inode = std::move(locked);
-        file.mode &= ~TRY(
-            run_name_check(file.check_name, get_access_rules(services.volume, *inode), nullptr));
-        if ((inode->get_fields().mode & S_ISGID) != 0) {
-          file.group_id = inode->get_fields().group_id;
-          file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
-        }
-        return inherit_permissions(*inode, file);
-      });
+struct Inheritance {
+  Xattrs acls;
+  uint32_t project_id = 0;
+  QuotaCharge charge;
+};
+
+// Authorizes `file`, and applies what it inherits from `parent` to its mode and group.
+Task<Result<Inheritance>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
+                                              NewFile& file) {
+  return and_then(lock_parent(services, parent),
+                  [&services, &file](LockedInode&& locked) -> Result<Inheritance> {
+                    const LockedInode inode = std::move(locked);
+                    file.mode &= ~TRY(run_name_check(
+                        file.check_name, get_access_rules(services.volume, *inode), nullptr));
+                    if ((inode->get_fields().mode & S_ISGID) != 0) {
+                      file.group_id = inode->get_fields().group_id;
+                      file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+                    }
+                    Xattrs acls = inherit_permissions(*inode, file);
+                    const uint32_t project_id = inode->get_fields().project_id;
+                    return Inheritance{std::move(acls),
+                                       project_id,
+                                       {{file.user_id, file.group_id, project_id},
+                                        {S_ISLNK(file.mode) ? 1 : 0, 1}}};
+                  });
 }
 
 InodeFields make_fields(const Volume& volume, const NewFile& file) {
@@ -208,7 +219,8 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
 Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
                                                   NewName& vacant, NewFile file) {
   const InodeId parent = vacant.directory->get_id();
-  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  Inheritance inherited = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  QuotaReservation quota = CO_TRY(co_await services.quotas.reserve(inherited.charge));
   const bool is_directory = S_ISDIR(file.mode);
   if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
@@ -228,6 +240,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   }
 
   InodeFields fields = make_fields(services.volume, file);
+  fields.project_id = inherited.project_id;
   const InodeId id{prepared.record.get_number(), fields.generation};
   record_logged_change(services.volume, file.receipt, id);
   if (is_directory) {
@@ -240,7 +253,8 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     fields.last_parent = parent.number;
   }
   const std::shared_ptr<Inode> inode =
-      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
+      services.inodes.create(std::move(prepared.record), fields, std::move(inherited.acls));
+  quota = {};
   if (S_ISLNK(file.mode)) {
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
@@ -271,7 +285,9 @@ Task<Result<AccessRules>> read_directory_rules(const NamespaceServices& services
                                                const LockedDirectory& directory) {
   return and_then(lock_parent(services, directory->get_id()), [&services](LockedInode&& locked) {
     const LockedInode inode = std::move(locked);
-    return get_access_rules(services.volume, *inode);
+    AccessRules rules = get_access_rules(services.volume, *inode);
+    rules.project_id = inode->get_fields().project_id;
+    return rules;
   });
 }
 
@@ -315,15 +331,18 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
     co_return make_error(EINVAL);
   }
   co_await services.orphans.throttle_creation();
-  Xattrs acls = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  Inheritance inherited = CO_TRY(co_await inherit_from_parent(services, parent, file));
+  QuotaReservation quota = CO_TRY(co_await services.quotas.reserve(inherited.charge));
   NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   InodeFields fields = make_fields(services.volume, file);
+  fields.project_id = inherited.project_id;
   fields.link_count = 0;
   fields.is_temporary = services.volume.has_format_2();
   const std::shared_ptr<Inode> inode =
-      services.inodes.create(std::move(prepared.record), fields, std::move(acls));
+      services.inodes.create(std::move(prepared.record), fields, std::move(inherited.acls));
+  quota = {};
   pass_first_reference(services, inode->get_id(), std::move(prepared.open_guard));
   services.orphans.add_temporary_file(inode->get_id());
   reservation = {};
@@ -356,6 +375,8 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     co_return make_error(link_count == 0 ? ENOENT : EMLINK);
   }
   CO_TRY(services.losses.check_publication(*inode));
+  ProjectChange project = CO_TRY(
+      co_await prepare_project_change(services.quotas, *inode, std::nullopt, rules.project_id));
   CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
@@ -366,6 +387,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   }
   fields.change_time = services.volume.get_timestamp();
   fields.last_parent = parent.number;
+  apply_project_change(*inode, std::move(project));
   insert_name(services, vacant, *inode);
   reservation = {};
   CO_TRY(co_await services.volume.complete_change({parent, id}));

@@ -26,6 +26,7 @@ struct NamespaceServices {
   DirectoryWatcher& watcher;
   PendingNames& pending_names;
   DataLossOperations& losses;
+  QuotaManager& quotas;
 
   // Locks the inode that a locked bucket lists, so it must exist and have a link.
   [[nodiscard]] Task<Result<LockedInode>> lock_listed_inode(InodeId id) const;

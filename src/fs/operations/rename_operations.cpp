@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fs/directory/name_lock_set.h"
+#include "fs/quota/project_rules.h"
 
 namespace rollfs {
 namespace {
@@ -17,6 +18,12 @@ Task<Result<>> check_is_empty(const NamespaceServices& services, const LockedDir
     co_return make_error(ENOTEMPTY);
   }
   co_return {};
+}
+
+Task<Result<ProjectChange>> prepare_move(const NamespaceServices& services,
+                                         const LockedName& source, const LockedName& target) {
+  return prepare_project_change(services.quotas, **source.inode, source.directory_rules.project_id,
+                                target.directory_rules.project_id);
 }
 
 // Makes `name` refer to `inode`, or to nothing if that is null.
@@ -145,6 +152,11 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (mode == RenameMode::kExchange) {
     CO_TRY(services.losses.check_publication(**to.inode));
   }
+  ProjectChange source_project = CO_TRY(co_await prepare_move(services, from, to));
+  ProjectChange target_project;
+  if (mode == RenameMode::kExchange) {
+    target_project = CO_TRY(co_await prepare_move(services, to, from));
+  }
   CO_TRY(co_await locks.lock_times());
 
   const std::array moved_directories{get_moved_directory(from), get_moved_directory(to)};
@@ -158,7 +170,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     record_logged_change(services.volume, receipt);
     assign_name(services, from, mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr);
     assign_name(services, to, from.inode->inode.get());
-    if (to.entry && mode == RenameMode::kReplace) {
+    apply_project_change(**from.inode, std::move(source_project));
+    if (mode == RenameMode::kExchange) {
+      apply_project_change(**to.inode, std::move(target_project));
+    } else if (to.entry) {
       drop_old_link(services, to);
     }
   }

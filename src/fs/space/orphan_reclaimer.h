@@ -42,6 +42,8 @@ class OrphanReclaimer {
   // The same, and then cancels the rest.
   Task<> stop(Duration timeout);
 
+  // True while an orphan that no node references is being freed.
+  [[nodiscard]] bool is_freeing() const { return own_backlog_.count + adopted_backlog_.count > 0; }
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
   [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const;
 

@@ -33,12 +33,14 @@ Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
 }  // namespace
 
 SlotAdopter::SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space,
-                         OrphanReclaimer& orphans, PendingNames& pending_names)
+                         OrphanReclaimer& orphans, PendingNames& pending_names,
+                         QuotaManager& quotas)
     : volume_(volume),
       table_(table),
       space_(space),
       orphans_(orphans),
       pending_names_(pending_names),
+      quotas_(quotas),
       tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kSlot, *this);
 }
@@ -65,6 +67,7 @@ Task<Result<>> SlotAdopter::start() {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     take_entry(position);
   }
+  quotas_.start();
   CO_TRY(co_await pending_names_.adopt_names(table_));
   extender_.start();
   tasks_.spawn(run());
@@ -80,6 +83,8 @@ void SlotAdopter::take_entry(TablePosition position) {
     pending_names_.claim_spare_records();
   } else if (entry.kind == SlotEntryKind::kOrphan || entry.kind == SlotEntryKind::kTruncation) {
     orphans_.adopt(position);
+  } else if (entry.kind == SlotEntryKind::kQuota) {
+    quotas_.get_ledger().adopt_entry(position);
   } else if (entry.kind == SlotEntryKind::kWriteTarget) {
     table_.erase(position);
   }
@@ -121,6 +126,26 @@ size_t SlotAdopter::count_excess_orphans() {
   return excess_orphans_.size();
 }
 
+// Each share moves in one step. A grant that was returned without its delta would be spent twice.
+Task<Result<>> SlotAdopter::adopt_quota_shares(SlotTable& source) {
+  std::map<QuotaKey, std::vector<TablePosition>> shares;
+  for (const TablePosition position : source.list_positions()) {
+    if (const std::optional<QuotaCounter> counter =
+            decode_quota_counter(source.get_entry(position))) {
+      shares[counter->key].push_back(position);
+    }
+  }
+  for (const auto& [key, positions] : shares) {
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    for (const TablePosition position : positions) {
+      take_entry(table_.insert(source.get_entry(position)));
+      source.erase(position);
+    }
+    source.serialize_all();
+  }
+  co_return {};
+}
+
 // Moves the entries into this node's table, so that the slot is free for the next member at once.
 Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   const bool was_occupied = volume_.view->find_member_in_slot(slot) != nullptr;
@@ -153,6 +178,7 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
     CO_TRY(co_await source.flush_header());
   }
   CO_TRY(result);
+  CO_TRY(co_await adopt_quota_shares(source));
   // In descending order, an extension is empty when its own entry moves, so its record is free.
   std::vector<TablePosition> positions = source.list_positions();
   std::ranges::reverse(positions);

@@ -10,7 +10,7 @@ namespace rollfs {
 class SlotAdopter : private LockHooks {
  public:
   SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space, OrphanReclaimer& orphans,
-              PendingNames& pending_names);
+              PendingNames& pending_names, QuotaManager& quotas);
 
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
@@ -32,6 +32,7 @@ class SlotAdopter : private LockHooks {
   [[nodiscard]] std::vector<SlotIndex> list_assigned_slots() const;
   // Removes the freed orphans from `excess_orphans_`, and returns the number of the others.
   size_t count_excess_orphans();
+  Task<Result<>> adopt_quota_shares(SlotTable& source);
   Task<Result<>> adopt_slot(SlotIndex slot);
   Task<Result<>> adopt_assigned_slots();
   Task<Result<>> adopt_unlocked_slots();
@@ -42,6 +43,7 @@ class SlotAdopter : private LockHooks {
   SpaceManager& space_;
   OrphanReclaimer& orphans_;
   PendingNames& pending_names_;
+  QuotaManager& quotas_;
   TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;
   LockGuard stop_guard_;

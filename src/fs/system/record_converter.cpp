@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/space/record_scan.h"
+#include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -14,17 +15,6 @@ constexpr size_t kFileBatchSize = 512;
 // Together they leave room in the command queue for the heartbeat and for file operations.
 constexpr size_t kMaxConcurrentDirectoryCount = 4;
 constexpr size_t kMaxConcurrentReadCount = 16;
-
-// Every reader accepts format 1, so a damaged structure need not stop the conversion.
-Task<Result<>> skip_if_freed_or_damaged(std::string_view subject, uint64_t number,
-                                        Task<Result<>> task) {
-  const Result<> result = co_await task;
-  if (!result && result.error().code == kErrorCorrupt) {
-    log_error("cannot convert {} {}: {}", subject, number, result.error().to_string());
-    co_return {};
-  }
-  co_return !result && result.error().code == ESTALE ? Result<>() : result;
-}
 
 }  // namespace
 
@@ -63,7 +53,7 @@ Task<Result<>> RecordConverter::convert_records() {
   std::vector<Task<Result<>>> reads;
   for (uint64_t group = cursor_.next_record / superblock.records_per_group;
        group < superblock.group_count; ++group) {
-    reads.push_back(skip_if_freed_or_damaged("group", group, list_if_used(group, groups)));
+    reads.push_back(skip_if_freed_or_damaged("convert group", group, list_if_used(group, groups)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(reads), kMaxConcurrentReadCount));
 
@@ -71,8 +61,9 @@ Task<Result<>> RecordConverter::convert_records() {
   scope.spawn(store_cursor_periodically());
   for (const GroupIndex group : groups) {
     CO_TRY(co_await skip_if_freed_or_damaged(
-        "group", group, services_.space.get_groups().scrub_group(group, /*repairs=*/false)));
-    CO_TRY(co_await skip_if_freed_or_damaged("group", group, convert_group(group)));
+        "convert group", group,
+        services_.space.get_groups().scrub_group(group, /*repairs=*/false)));
+    CO_TRY(co_await skip_if_freed_or_damaged("convert group", group, convert_group(group)));
   }
   scope.cancel_all();
   CO_TRY(co_await store_cursor({}));
@@ -113,7 +104,8 @@ Task<Result<>> RecordConverter::convert_directories(std::vector<InodeId> directo
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(directories.size());
   for (const InodeId id : directories) {
-    tasks.push_back(skip_if_freed_or_damaged("directory", id.number, convert_directory(id)));
+    tasks.push_back(
+        skip_if_freed_or_damaged("convert directory", id.number, convert_directory(id)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks), kMaxConcurrentDirectoryCount));
   cursor_.next_record = next_record;
@@ -124,61 +116,25 @@ Task<Result<>> RecordConverter::convert_directories(std::vector<InodeId> directo
 Task<Result<>> RecordConverter::convert_directory(InodeId id) {
   CO_TRY(co_await convert_inodes({id}, /*parent=*/0));
   for (uint64_t key = 0; key < kHashKeyCount;) {
-    std::vector<InodeId> files;
-    key = CO_TRY(co_await list_files(id, key, files));
-    CO_TRY(co_await convert_inodes(files, id.number));
-    cursor_.current_count += files.size();
+    const EntryBatch batch = CO_TRY(co_await read_entry_batch(services_, id, key, kFileBatchSize));
+    CO_TRY(co_await convert_inodes(batch.files, id.number));
+    cursor_.current_count += batch.files.size();
+    key = batch.next_key;
   }
   count_probe("fs.directory_converted");
-  if (!services_.references.find(id.number)) {
-    for (const LockType type :
-         {LockType::kPendingNames, LockType::kDirectoryIndex, LockType::kInode}) {
-      volume_.locks.release_when_idle(make_lock_name(type, id.number));
-    }
-  }
+  release_directory_locks(services_, id);
   co_return {};
 }
 
-// A name that becomes pending after the first batch is that of a new file.
-Task<Result<uint64_t>> RecordConverter::list_files(InodeId id, uint64_t first_key,
-                                                   std::vector<InodeId>& files) {
-  const LockedDirectory directory = CO_TRY(
-      co_await services_.resolver.lock_for_listing(id, /*cookie=*/first_key == 0 ? 0 : UINT64_MAX));
-  uint64_t next_key = kHashKeyCount;
-  const std::function<bool(const Bucket&)> collect_files = [&](const Bucket& bucket) {
-    for (const BucketEntry& entry : bucket.get_entries()) {
-      if (!S_ISDIR(entry.file_type) && get_hash_key(entry.hash) >= first_key) {
-        files.push_back(entry.inode);
-      }
-    }
-    if (files.size() < kFileBatchSize) {
-      return true;
-    }
-    next_key = get_hash_key(bucket.get_entries().back().hash) + 1;
-    return false;
-  };
-  if (!directory->get_fields().is_removed) {
-    CO_TRY(co_await services_.directories.visit_buckets(directory, first_key, collect_files));
-  }
-  co_return next_key;
-}
-
-// One flush for all of `ids` writes adjacent records together.
 Task<Result<>> RecordConverter::convert_inodes(std::vector<InodeId> ids, RecordNumber parent) {
   std::vector<Task<Result<>>> tasks;
-  std::vector<uint64_t> offsets;
+  tasks.reserve(ids.size());
   for (const InodeId id : ids) {
-    tasks.push_back(skip_if_freed_or_damaged("inode", id.number, convert_inode(id, parent)));
-    offsets.push_back(volume_.superblock.get_record_offset(id.number));
+    tasks.push_back(
+        skip_if_freed_or_damaged("convert inode", id.number, convert_inode(id, parent)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks), kMaxConcurrentReadCount));
-  CO_TRY(co_await volume_.log.flush_sectors(std::move(offsets)));
-  for (const InodeId id : ids) {
-    if (!services_.references.find(id.number)) {
-      volume_.locks.release_when_idle(make_lock_name(LockType::kInode, id.number));
-    }
-  }
-  co_return {};
+  co_return co_await flush_and_release_inodes(services_, std::move(ids));
 }
 
 Task<Result<>> RecordConverter::convert_inode(InodeId id, RecordNumber parent) {
@@ -186,7 +142,7 @@ Task<Result<>> RecordConverter::convert_inode(InodeId id, RecordNumber parent) {
   const InodeFields& fields = inode->get_fields();
   const RecordNumber last_parent = fields.last_parent != 0 ? fields.last_parent : parent;
   if (fields.link_count > 0 && (!fields.has_format_2 || fields.last_parent != last_parent)) {
-    CO_TRY(co_await volume_.log.wait_for_capacity());
+    CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
     count_probe("fs.inode_converted");
     inode->modify_fields().last_parent = last_parent;
     inode->serialize_if_dirty();

@@ -33,8 +33,6 @@ class RecordConverter {
   Task<Result<>> convert_group(GroupIndex group);
   Task<Result<>> convert_directories(std::vector<InodeId> directories, RecordNumber next_record);
   Task<Result<>> convert_directory(InodeId id);
-  // Appends the files of some buckets, and returns the hash key after them.
-  Task<Result<uint64_t>> list_files(InodeId id, uint64_t first_key, std::vector<InodeId>& files);
   Task<Result<>> convert_inodes(std::vector<InodeId> ids, RecordNumber parent);
   Task<Result<>> convert_inode(InodeId id, RecordNumber parent);
 

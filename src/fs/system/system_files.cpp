@@ -27,18 +27,25 @@ Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
   if (!record && record.error().code != kErrorCorrupt) {
     co_return Failure(record.error());
   }
+  const auto read_content = [&](SystemFile name) {
+    return read_system_file(record->at(static_cast<size_t>(name)), volume_.superblock,
+                            std::bind_front(read_metadata_block, std::cref(volume_)));
+  };
   if (record) {
     stored.sector = *sector;
     stored.record = *record;
-    stored.content =
-        CO_TRY(co_await read_system_file(record->at(static_cast<size_t>(file)), volume_.superblock,
-                                         std::bind_front(read_metadata_block, std::cref(volume_))));
+    stored.content = CO_TRY(co_await read_content(file));
   } else {
     stored.content.damage = record.error();
   }
-  if (stored.content.damage) {
-    log_error("system file {} is damaged, and counts as empty: {}", static_cast<int>(file),
-              stored.content.damage->to_string());
+  if (!stored.content.damage) {
+    co_return stored;
+  }
+  const std::optional<SystemFile> copy = record ? get_other_copy(file) : std::nullopt;
+  log_error("system file {} is damaged, and {}: {}", static_cast<int>(file),
+            copy ? "is read from its copy" : "counts as empty", stored.content.damage->to_string());
+  if (copy) {
+    stored.content.bytes = CO_TRY(co_await read_content(*copy)).bytes;
   }
   co_return stored;
 }
@@ -59,10 +66,29 @@ Task<Result<Bytes>> SystemFiles::read_file(SystemFile file) {
 Task<Result<>> SystemFiles::scrub_files() {
   const auto keep_content = [](ByteSpan bytes) { return Bytes(bytes.begin(), bytes.end()); };
   for (const SystemFile file :
-       {SystemFile::kDamageList, SystemFile::kScrubCursor, SystemFile::kConversionCursor}) {
+       {SystemFile::kDamageList, SystemFile::kScrubCursor, SystemFile::kConversionCursor,
+        SystemFile::kQuotaLimits, SystemFile::kQuotaLimitsCopy}) {
     CO_TRY(co_await update_file(file, keep_content));
   }
   co_return {};
+}
+
+BlockPointer SystemFiles::replace_blocks(const std::vector<BlockNumber>& old_blocks, ByteSpan bytes,
+                                         Reservation& reservation) {
+  BlockPool& blocks = space_.get_blocks();
+  BlockPointer next;
+  for (size_t index = divide_rounding_up(bytes.size(), kSystemBlockCapacity); index-- > 0;) {
+    const ByteSpan rest = bytes.subspan(index * kSystemBlockCapacity);
+    const ByteSpan part = rest.first(std::min(rest.size(), kSystemBlockCapacity));
+    const Metadata block{MetadataType::kSystemBlock, 0,
+                         encode_system_block({next, Bytes(part.begin(), part.end())})};
+    next = blocks.write_metadata_block(reservation, volume_.get_device(), block,
+                                       /*has_checksum=*/true);
+  }
+  for (const BlockNumber block : old_blocks) {
+    blocks.free({block, 1});
+  }
+  return next;
 }
 
 Task<Result<>> SystemFiles::update_file(SystemFile file,
@@ -87,25 +113,22 @@ Task<Result<>> SystemFiles::update_file(SystemFile file,
         CO_TRY(co_await replace_sector(volume_, volume_.superblock.get_record_offset(kSystemRecord),
                                        MetadataType::kSystemRecord, encode_system_record({})));
   }
-  const size_t block_count = divide_rounding_up(bytes.size(), kSystemBlockCapacity);
+  std::map<SystemFile, std::vector<BlockNumber>> old_blocks{{file, stored.content.blocks}};
+  if (const std::optional<SystemFile> copy = get_other_copy(file)) {
+    StoredFile stored_copy = CO_TRY(co_await load_file(*copy));
+    old_blocks[*copy] = std::move(stored_copy.content.blocks);
+    cached_files_.erase(*copy);
+  }
+  const size_t block_count =
+      old_blocks.size() * divide_rounding_up(bytes.size(), kSystemBlockCapacity);
   Reservation reservation = CO_TRY(co_await space_.reserve(block_count, SpacePriority::kRemoval));
 
-  BlockPool& blocks = space_.get_blocks();
-  BlockPointer next;
-  for (size_t index = block_count; index-- > 0;) {
-    const ByteSpan rest = ByteSpan(bytes).subspan(index * kSystemBlockCapacity);
-    const ByteSpan part = rest.first(std::min(rest.size(), kSystemBlockCapacity));
-    const Metadata block{MetadataType::kSystemBlock, 0,
-                         encode_system_block({next, Bytes(part.begin(), part.end())})};
-    next = blocks.write_metadata_block(reservation, volume_.get_device(), block,
-                                       /*has_checksum=*/true);
+  for (const auto& [name, blocks] : old_blocks) {
+    stored.record.at(static_cast<size_t>(name)) = replace_blocks(blocks, bytes, reservation);
   }
-  for (const BlockNumber block : stored.content.blocks) {
-    blocks.free({block, 1});
-  }
-  stored.record.at(static_cast<size_t>(file)) = next;
-  volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord,
-                            encode_system_record(stored.record));
+  Bytes payload = encode_system_record(stored.record);
+  append_bytes(payload, get_quota_root(stored.sector->get_content()));
+  volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord, std::move(payload));
   cached->second = bytes;
   reservation = {};
   co_return co_await volume_.log.commit();

@@ -8,8 +8,8 @@
 
 namespace rollfs {
 
-// A damaged file counts as empty, and its next update leaks the blocks from the damaged one on.
-// The caller may hold any lock but kSpace, kGroup and kGrowth.
+// A damaged file without a copy counts as empty, and its next update leaks the blocks from the
+// damaged one on. The caller may hold any lock but kSpace, kGroup and kGrowth.
 class SystemFiles : private LockHooks {
  public:
   SystemFiles(Volume& volume, SpaceManager& space);
@@ -33,6 +33,8 @@ class SystemFiles : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   Task<Result<StoredFile>> load_file(SystemFile file);
+  BlockPointer replace_blocks(const std::vector<BlockNumber>& old_blocks, ByteSpan bytes,
+                              Reservation& reservation);
 
   Volume& volume_;
   SpaceManager& space_;

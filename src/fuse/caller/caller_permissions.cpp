@@ -86,7 +86,7 @@ std::optional<bool> CallerPermissions::is_in_group(uint32_t group_id) {
 }
 
 bool CallerPermissions::is_permitted_by_mode(const AccessRules& rules, uint32_t access_mask) const {
-  const auto& [file, acl] = rules;
+  const auto& [file, acl, project_id] = rules;
   if (header_.uid == file.user_id) {
     return includes_bits(file.mode >> kOwnerShift, access_mask);
   }

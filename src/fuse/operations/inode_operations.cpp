@@ -276,8 +276,9 @@ Task<Result<Reply>> Operations::synchronize(Request& request) {
   co_return Reply{};
 }
 
-Task<Result<Reply>> Operations::get_space_usage(Request& /*request*/) {
-  const SpaceUsage usage = CO_TRY(co_await filesystem_.get_space_usage());
+Task<Result<Reply>> Operations::get_space_usage(Request& request) {
+  const SpaceUsage usage = CO_TRY(co_await filesystem_.get_tree_usage(
+      resolve_inode(request.header.nodeid).value_or(kRootInode)));
   const auto block_size = static_cast<uint32_t>(usage.block_size);
   co_return Reply{.body = fuse_statfs_out{.st = {.blocks = usage.total_blocks,
                                                  .bfree = usage.free_blocks,

@@ -60,7 +60,9 @@ nlohmann::json RequestStatistics::encode_counters() const {
                            {"request_seconds", sum.latency / 1.0s},
                            {"read_bytes", read_size_},
                            {"written_bytes", written_size_},
-                           {"io_error_count", io_error_count_}};
+                           {"io_error_count", io_error_count_},
+                           {"no_space_error_count", no_space_count_},
+                           {"quota_error_count", over_quota_count_}};
   for (const auto& [name, total] : totals_by_name) {
     output["operations"][name] = {{"count", total.count}, {"seconds", total.latency / 1.0s}};
   }

@@ -13,9 +13,15 @@ class RequestStatistics {
  public:
   void record_result(const fuse_in_header& header, const Result<Reply>& result,
                      TimePoint arrival_time, TimePoint reply_time);
-  void record_error(int error_code) { io_error_count_ += error_code == EIO ? 1 : 0; }
+  // The kernel does not tell who has stored to the pages.
+  void record_write_back(uint64_t size) { written_size_ += size; }
+  void record_error(int error_code) {
+    io_error_count_ += error_code == EIO ? 1 : 0;
+    no_space_count_ += error_code == ENOSPC ? 1 : 0;
+    over_quota_count_ += error_code == EDQUOT ? 1 : 0;
+  }
 
-  // Returns request_count, request_seconds, read_bytes, written_bytes, io_error_count,
+  // Returns request_count, request_seconds, read_bytes, written_bytes, the error counts,
   // operations {NAME: {count, seconds}} and latency_buckets [{max_seconds, count}], which are
   // cumulative.
   [[nodiscard]] nlohmann::json encode_counters() const;
@@ -35,6 +41,8 @@ class RequestStatistics {
   uint64_t read_size_ = 0;
   uint64_t written_size_ = 0;
   uint64_t io_error_count_ = 0;
+  uint64_t no_space_count_ = 0;
+  uint64_t over_quota_count_ = 0;
   CallerStatistics callers_;
 };
 

@@ -100,6 +100,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
       }
       break;
     case FUSE_WRITE:
+      statistics_.record_write_back(request.get_argument<fuse_write_in>().size);
       page_watcher_.receive_write_back(request);
       break;
     case FUSE_NOTIFY_REPLY:

@@ -2,6 +2,7 @@
 
 #include "node/control/cluster_commands.h"
 #include "node/control/control_protocol.h"
+#include "node/control/quota_commands.h"
 #include "node/control/scrub_commands.h"
 
 namespace rollfs {
@@ -33,6 +34,7 @@ ControlCommandTable make_node_commands(Node& node) {
   commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
   add_cluster_commands(commands, node);
   add_scrub_commands(commands, node);
+  add_quota_commands(commands, node);
   return commands;
 }
 

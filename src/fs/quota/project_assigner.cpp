@@ -1,0 +1,153 @@
+#include "fs/quota/project_assigner.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "fs/system/inode_batches.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr size_t kListingBatchSize = 512;
+// Together they leave room in the command queue for the heartbeat and for file operations.
+constexpr size_t kMaxConcurrentDirectoryCount = 4;
+constexpr size_t kMaxConcurrentFileCount = 16;
+
+}  // namespace
+
+// Loading the limits here also spares the next call that wait.
+Task<> ProjectAssigner::resume_assignments() {
+  while (true) {
+    if (co_await quotas_.load_limits() && quotas_.get_assignment() &&
+        volume_.view->coordinator == volume_.get_node_id()) {
+      if (const Result<> result = co_await lock_and_finish_assignment(); !result) {
+        log_warning("the assignment of a directory tree to its quota will be retried: {}",
+                    result.error().to_string());
+      }
+    }
+    co_await sleep_for(volume_.get_loop(), kPollInterval);
+  }
+}
+
+Task<Result<>> ProjectAssigner::lock_and_finish_assignment() {
+  const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
+  co_return co_await finish_assignment();
+}
+
+Task<Result<>> ProjectAssigner::finish_assignment() {
+  const auto remove_first_directory = [](QuotaLimits& stored) -> Result<> {
+    if (stored.assignment && !stored.assignment->pending_directories.empty()) {
+      stored.assignment->pending_directories.erase(stored.assignment->pending_directories.begin());
+    }
+    return {};
+  };
+  const auto end_if_complete = [](QuotaLimits& stored) -> Result<> {
+    if (stored.assignment && stored.assignment->pending_directories.empty()) {
+      stored.assignment.reset();
+    }
+    return {};
+  };
+  while (true) {
+    const QuotaLimits stored = CO_TRY(co_await quotas_.read_stored_limits());
+    if (!stored.assignment) {
+      co_return {};
+    }
+    assignment_ = *stored.assignment;
+    creates_project_ = stored.find_project(assignment_.root).has_value();
+    if (assignment_.pending_directories.empty()) {
+      // This also recalls the grants, which were computed from a part of the usage.
+      CO_TRY(co_await quotas_.change_limit({QuotaType::kProject, assignment_.new_project},
+                                           end_if_complete));
+    } else {
+      const InodeId root = assignment_.pending_directories.front();
+      CO_TRY(co_await skip_if_freed_or_damaged("assign directory", root.number, assign_tree(root)));
+      CO_TRY(co_await quotas_.change_stored_limits(remove_first_directory));
+    }
+  }
+}
+
+Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
+  const InodeId parent = CO_TRY(co_await services_.inodes.read_fields(root)).parent;
+  const uint32_t project_id = CO_TRY(co_await services_.inodes.read_fields(parent)).project_id;
+  std::vector<ListedInode> directories{{root, parent, project_id}};
+  while (!directories.empty()) {
+    std::vector<Task<Result<>>> tasks;
+    for (; !directories.empty() && tasks.size() < kMaxConcurrentDirectoryCount;
+         directories.pop_back()) {
+      tasks.push_back(skip_if_freed_or_damaged("assign directory", directories.back().id.number,
+                                               assign_directory(directories.back(), directories)));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks)));
+  }
+  co_return {};
+}
+
+Task<Result<>> ProjectAssigner::assign_directory(ListedInode directory,
+                                                 std::vector<ListedInode>& subdirectories) {
+  const std::optional<uint32_t> project_id = CO_TRY(co_await mark_directory(directory));
+  for (uint64_t key = 0; project_id && key < kHashKeyCount;) {
+    const EntryBatch batch =
+        CO_TRY(co_await read_entry_batch(services_, directory.id, key, kListingBatchSize));
+    std::vector<ListedInode> files;
+    for (const InodeId id : batch.files) {
+      files.push_back({id, directory.id, *project_id});
+    }
+    for (const InodeId id : batch.subdirectories) {
+      subdirectories.push_back({id, directory.id, *project_id});
+    }
+    CO_TRY(co_await mark_files(std::move(files)));
+    key = batch.next_key;
+  }
+  release_directory_locks(services_, directory.id);
+  co_return {};
+}
+
+// The index lock excludes every call that has read the project of the directory.
+Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInode directory) {
+  const LockedDirectory locked =
+      CO_TRY(co_await services_.directories.lock(directory.id, LockMode::kExclusive));
+  const LockedInode inode =
+      CO_TRY(co_await services_.inodes.lock(directory.id, LockMode::kExclusive));
+  const bool is_root = directory.id == assignment_.root;
+  if (const InodeFields& fields = inode->get_fields();
+      !is_root && (fields.is_project_root || fields.parent != directory.parent)) {
+    co_return std::nullopt;
+  }
+  CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
+  count_probe("fs.quota_directory_assigned");
+  InodeFields& fields = inode->modify_fields();
+  fields.is_project_root = is_root && creates_project_;
+  const bool has_own_project = fields.is_project_root || directory.id == kRootInode;
+  fields.project_id = has_own_project ? assignment_.new_project : directory.project_id;
+  inode->serialize_if_dirty();
+  co_return fields.project_id;
+}
+
+Task<Result<>> ProjectAssigner::mark_files(std::vector<ListedInode> files) {
+  std::vector<Task<Result<>>> tasks;
+  std::vector<InodeId> ids;
+  for (const ListedInode& file : files) {
+    tasks.push_back(skip_if_freed_or_damaged("assign inode", file.id.number, mark_file(file)));
+    ids.push_back(file.id);
+  }
+  CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks), kMaxConcurrentFileCount));
+  co_return co_await flush_and_release_inodes(services_, std::move(ids));
+}
+
+Task<Result<>> ProjectAssigner::mark_file(ListedInode file) {
+  const LockedInode inode = CO_TRY(co_await services_.inodes.lock(file.id, LockMode::kExclusive));
+  const InodeFields& fields = inode->get_fields();
+  const bool has_moved = fields.link_count == 1 && !fields.has_removed_link &&
+                         fields.last_parent != 0 && fields.last_parent != file.parent.number;
+  // Another of its names can be in the assigned tree, or in a third project.
+  const bool keeps_project = fields.link_count > 1 && fields.project_id != assignment_.old_project;
+  if (fields.project_id != file.project_id && !has_moved && !keeps_project) {
+    CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
+    inode->modify_fields().project_id = file.project_id;
+    inode->serialize_if_dirty();
+  }
+  co_return {};
+}
+
+}  // namespace rollfs

@@ -1,0 +1,81 @@
+#include "fs/quota/quota_check.h"
+
+#include "fs/space/record_scan.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kMaxConcurrentGroupCount = 16;
+
+Task<Result<QuotaUsage>> scan_usage(const Volume& volume) {
+  QuotaUsage usage;
+  const auto add_record = [&](RecordNumber number, const Metadata& record) -> Task<Result<>> {
+    if (const Result<InodeRecord> inode = decode_inode(record, volume.superblock)) {
+      add_charge(usage, get_quota_charge(number, inode->fields));
+    }
+    return Result<>();
+  };
+  std::vector<Task<Result<>>> scans;
+  scans.reserve(volume.superblock.group_count);
+  for (GroupIndex group = 0; group < volume.superblock.group_count; ++group) {
+    scans.push_back(scan_group_records(volume, group, add_record));
+  }
+  CO_TRY(co_await run_all(volume.get_loop(), std::move(scans), kMaxConcurrentGroupCount));
+  co_return usage;
+}
+
+Task<Result<CheckedAccounts>> compare_accounts(const Volume& volume, QuotaManager& quotas) {
+  CO_TRY(co_await quotas.wait_for_adoptions());
+  const std::shared_ptr<const View> view = volume.view;
+  CO_TRY(co_await quotas.collect_usage());
+  QuotaAccounts earlier = CO_TRY(co_await read_all_quota_accounts(volume));
+  const QuotaUsage usage = CO_TRY(co_await scan_usage(volume));
+  CO_TRY(co_await quotas.collect_usage());
+  const QuotaAccounts later = CO_TRY(co_await read_all_quota_accounts(volume));
+  if (!std::ranges::equal(view->members, volume.view->members, {}, &Member::id, &Member::id)) {
+    co_return make_error(EAGAIN, "the members changed during the check; repeat it");
+  }
+  CheckedAccounts accounts;
+  for (const auto& [key, account] : later) {
+    accounts[key] = {.counted = account.used,
+                     .is_busy = account.change_count != earlier[key].change_count};
+  }
+  for (const auto& [key, amount] : usage) {
+    accounts[key].scanned = amount;
+  }
+  co_return accounts;
+}
+
+}  // namespace
+
+Task<Result<CheckedAccounts>> check_quota_accounts(Volume& volume, QuotaManager& quotas,
+                                                   bool repairs) {
+  LockGuard guard;
+  if (repairs) {
+    guard = CO_TRY(co_await quotas.lock_exclusively(QuotaLock::kRepair));
+  }
+  CheckedAccounts accounts = CO_TRY(co_await compare_accounts(volume, quotas));
+  // A node that is upgraded during the scan forgets the changes that have canceled each other.
+  if (std::ranges::any_of(accounts, [](const auto& item) { return item.second.is_wrong(); })) {
+    CheckedAccounts first = CO_TRY(co_await compare_accounts(volume, quotas));
+    std::swap(first, accounts);
+    for (auto& [key, account] : accounts) {
+      account.is_busy |= account.is_wrong() && account.scanned - account.counted !=
+                                                   first[key].scanned - first[key].counted;
+    }
+  }
+  if (!repairs) {
+    co_return accounts;
+  }
+  CO_TRY(co_await quotas.load_limits());
+  for (const auto& [key, account] : accounts) {
+    if (account.is_wrong() || quotas.get_ledger().get_limits().contains(key)) {
+      CO_TRY(co_await quotas.correct_account(
+          key, account.is_wrong() ? account.scanned - account.counted : QuotaAmount{}));
+    }
+  }
+  co_return accounts;
+}
+
+}  // namespace rollfs

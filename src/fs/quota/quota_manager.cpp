@@ -1,0 +1,439 @@
+#include "fs/quota/quota_manager.h"
+
+#include "base/log.h"
+#include "base/probe.h"
+#include "base/scope_exit.h"
+#include "fs/request_waits.h"
+#include "fs/space/slot_repair.h"
+#include "runtime/cancellation.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint64_t kFirstAccountLock = uint64_t{1} << 40U;
+// The merges of all members take turns under one lock.
+constexpr Duration kMinMergePeriod = 1s;
+constexpr Duration kMergePeriodPerMember = 40ms;
+constexpr Duration kAdoptionTimeout = 20s;
+constexpr Duration kReclaimTimeout = 2s;
+constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kReclaimPollInterval = 5ms;
+
+LockName make_quota_lock_name(QuotaLock lock) {
+  return make_lock_name(LockType::kQuota, static_cast<uint64_t>(lock));
+}
+
+LockName make_account_lock_name(QuotaKey key) {
+  return make_lock_name(LockType::kQuota, kFirstAccountLock + key.to_integer());
+}
+
+// A node that uses several limited trees probably uses all, and one merge fetches many grants.
+// Returns those that it has not fetched yet. Also keeps the locks of its grants from being evicted.
+std::vector<QuotaKey> choose_prefetched_grants(LockManager& locks, const QuotaLedger& ledger,
+                                               std::set<QuotaKey>& fetched_keys) {
+  constexpr size_t kMinUsedCount = 4;
+  constexpr size_t kMaxPrefetchedCount = 512;
+  std::erase_if(fetched_keys, [&](QuotaKey key) { return !ledger.get_limits().contains(key); });
+  std::vector<QuotaKey> keys;
+  for (const auto& [key, limit] : ledger.get_limits()) {
+    const LockGuard guard =
+        locks.acquire_if_cached(make_account_lock_name(key), LockMode::kProtectedRead);
+    if (key.type == QuotaType::kProject && guard) {
+      fetched_keys.insert(key);
+    } else if (key.type == QuotaType::kProject && !fetched_keys.contains(key)) {
+      keys.push_back(key);
+    }
+  }
+  if (fetched_keys.size() < kMinUsedCount ||
+      fetched_keys.size() + keys.size() > kMaxPrefetchedCount) {
+    return {};
+  }
+  fetched_keys.insert(keys.begin(), keys.end());
+  return keys;
+}
+
+QuotaKey to_account_key(LockName name) {
+  const uint64_t integer = name.number - kFirstAccountLock;
+  return {static_cast<QuotaType>(integer >> 32U), static_cast<uint32_t>(integer)};
+}
+
+// handle_conflict() has already been called for a conflict that came with the grant.
+LockGuard release_if_contended(LockGuard guard) {
+  return guard.get_conflicting_mode() == LockMode::kExclusive ? LockGuard() : std::move(guard);
+}
+
+}  // namespace
+
+QuotaManager::QuotaManager(Volume& volume, SpaceManager& space, SystemFiles& system_files,
+                           QuotaLedger& ledger)
+    : volume_(volume),
+      space_(space),
+      system_files_(system_files),
+      ledger_(ledger),
+      merger_task_(volume.get_loop()),
+      tasks_(volume.get_loop()) {
+  volume.set_hooks(LockType::kQuota, *this);
+}
+
+void QuotaManager::start() {
+  is_started_ = true;
+  started_.notify_all();
+  merger_task_.spawn(run_merger());
+  tasks_.spawn(run_maintenance());
+}
+
+// What cannot be merged stays in the slot table, for its adopter.
+Task<> QuotaManager::stop() {
+  tasks_.cancel_all();
+  const std::vector<QuotaKey> keys = ledger_.list_accounts();
+  for (const QuotaKey key : keys) {
+    ledger_.set_lock_state(key, /*is_held=*/false);
+  }
+  std::ignore = co_await merge_accounts(keys);
+  is_stopped_ = true;
+  limits_guard_ = {};
+  usage_guard_ = {};
+}
+
+void QuotaManager::handle_conflict(LockName name, LockMode requested_mode) {
+  if (requested_mode != LockMode::kExclusive) {
+    return;
+  }
+  if (name == make_quota_lock_name(QuotaLock::kLimits)) {
+    limits_guard_ = {};
+  } else if (name == make_quota_lock_name(QuotaLock::kUsage)) {
+    usage_guard_ = {};
+    usage_guard_released_.notify_all();
+  }
+}
+
+Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+                                                    LockMode target_mode, LockValue& /*value*/) {
+  if (target_mode == LockMode::kProtectedRead || is_stopped_) {
+    co_return {};
+  }
+  while (!is_started_) {  // After a live upgrade, the locks precede the ledger.
+    co_await started_.wait();
+  }
+  if (name == make_quota_lock_name(QuotaLock::kLimits)) {
+    has_limits_ = false;
+  } else if (name == make_quota_lock_name(QuotaLock::kUsage)) {
+    co_await merge_until_successful(ledger_.list_accounts());
+    CO_TRY(co_await volume_.log.checkpoint());
+  } else if (name.number >= kFirstAccountLock) {
+    const QuotaKey key = to_account_key(name);
+    ledger_.set_lock_state(key, /*is_held=*/false);
+    // An empty batch too, since a running merge of `key` has yet to reach its home.
+    co_await merge_until_successful(std::vector(ledger_.needs_merge(key) ? 1 : 0, key));
+  }
+  co_return {};
+}
+
+std::optional<QuotaReservation> QuotaManager::try_reserve(const QuotaCharge& charge) {
+  if (!volume_.has_format_2() || charge.amount.is_zero()) {
+    return QuotaReservation();
+  }
+  QuotaReservation reservation(ledger_, charge.amount);
+  const auto try_add_owner = [&](QuotaKey key) { return reservation.try_add_owner(key); };
+  if (!has_limits_ || !std::ranges::all_of(charge.owners, try_add_owner)) {
+    return std::nullopt;
+  }
+  return reservation;
+}
+
+Task<Result<QuotaReservation>> QuotaManager::reserve(const QuotaCharge& charge) {
+  if (std::optional<QuotaReservation> reservation = try_reserve(charge)) {
+    return std::move(*reservation);
+  }
+  return wait_and_reserve(charge);
+}
+
+Task<Result<QuotaReservation>> QuotaManager::reserve_transfer(const QuotaOwners& old_owners,
+                                                              const QuotaOwners& new_owners,
+                                                              QuotaAmount amount) {
+  QuotaCharge charge;
+  for (const QuotaKey key : new_owners) {
+    if (std::ranges::count(old_owners, key) == 0) {
+      charge.owners.add_key(key);
+      charge.amount = amount;
+    }
+  }
+  return reserve(charge);
+}
+
+// One account at a time, and without keeping its lock, so that two calls cannot deadlock.
+Task<Result<QuotaReservation>> QuotaManager::wait_and_reserve(QuotaCharge charge) {
+  QuotaReservation reservation(ledger_, charge.amount);
+  for (const QuotaKey key : charge.owners) {
+    CO_TRY(co_await load_limits());
+    if (!reservation.try_add_owner(key)) {
+      CO_TRY(co_await reserve_for_owner(reservation, key, charge.amount));
+    }
+  }
+  co_return reservation;
+}
+
+Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, QuotaKey key,
+                                               QuotaAmount amount) {
+  ledger_.add_demand(key, amount);
+  const ScopeExit end_demand([&] { ledger_.add_demand(key, -amount); });
+  const TimePoint start_time = volume_.get_loop().get_time();
+  for (LockMode mode = LockMode::kProtectedRead;;) {
+    LockGuard guard = CO_TRY(co_await lock_account(key, mode));
+    const QuotaAccount stored = CO_TRY(co_await read_accounts({key})).at(key);
+    const bool is_available = ledger_.get_remainder(key, stored).covers(amount);
+    if (is_available) {
+      count_probe("fs.quota_grant_awaited");
+      CO_TRY(co_await merge_accounts({key}));
+    }
+    if (reservation.try_add_owner(key)) {
+      co_return {};
+    }
+    if (co_await IsCancelled()) {
+      co_return make_error(EINTR);
+    }
+    if (std::exchange(mode, LockMode::kExclusive) != LockMode::kExclusive) {
+      count_probe("fs.quota_recalled");
+      continue;
+    }
+    // Every running node has returned its grant, so any other belongs to a failed one.
+    const Duration elapsed = volume_.get_loop().get_time() - start_time;
+    const bool awaits_adoption =
+        !ledger_.get_foreign_grants(key, stored).is_zero() && elapsed < kAdoptionTimeout;
+    if (!awaits_adoption && (!(is_available || is_reclaiming_()) || elapsed >= kReclaimTimeout)) {
+      co_return make_error(EDQUOT);
+    }
+    guard = {};
+    const WaitLedger::Entry wait = add_remote_wait(volume_);
+    co_await sleep_for(volume_.get_loop(), awaits_adoption ? kRetryInterval : kReclaimPollInterval);
+  }
+}
+
+// A merge during the read would make the result disagree with the ledger.
+Task<Result<QuotaAccounts>> QuotaManager::read_accounts(std::vector<QuotaKey> keys) {
+  const Mutex::Guard guard = co_await merge_mutex_.lock();
+  co_return co_await read_quota_accounts(volume_, std::move(keys));
+}
+
+Task<Result<QuotaUsage>> QuotaManager::read_usage(std::vector<QuotaKey> keys) {
+  const QuotaAccounts accounts = CO_TRY(co_await read_accounts(std::move(keys)));
+  QuotaUsage usage;
+  for (const auto& [key, account] : accounts) {
+    usage[key] = account.used + ledger_.get_unmerged_usage(key);
+  }
+  co_return usage;
+}
+
+// The limit of `key` cannot change while the guard exists.
+Task<Result<LockGuard>> QuotaManager::lock_account(QuotaKey key, LockMode mode) {
+  LockGuard guard = CO_TRY(co_await volume_.locks.acquire(make_account_lock_name(key), mode));
+  CO_TRY(co_await load_limits());
+  ledger_.set_lock_state(key, /*is_held=*/true);
+  co_return guard;
+}
+
+Task<> QuotaManager::lock_account_in_background(QuotaKey key) {
+  if (co_await lock_account(key, LockMode::kProtectedRead)) {
+    request_merge({key});
+  }
+  locking_keys_.erase(key);
+}
+
+Task<Result<LockGuard>> QuotaManager::recall_grants(QuotaKey key) {
+  LockGuard guard = CO_TRY(co_await lock_account(key, LockMode::kExclusive));
+  ledger_.set_lock_state(key, /*is_held=*/false);
+  CO_TRY(co_await merge_accounts({key}));
+  co_return guard;
+}
+
+Task<Result<LockGuard>> QuotaManager::lock_exclusively(QuotaLock lock) const {
+  return volume_.locks.acquire(make_quota_lock_name(lock), LockMode::kExclusive);
+}
+
+Task<Result<>> QuotaManager::load_limits() {
+  return has_limits_ || !volume_.has_format_2() ? Result<>() : lock_and_load_limits();
+}
+
+Task<Result<>> QuotaManager::lock_and_load_limits() {
+  const Mutex::Guard mutex_guard = co_await limits_mutex_.lock();
+  if (has_limits_) {
+    co_return {};
+  }
+  LockGuard guard = CO_TRY(co_await volume_.locks.acquire(make_quota_lock_name(QuotaLock::kLimits),
+                                                          LockMode::kProtectedRead));
+  QuotaLimits stored = CO_TRY(co_await read_stored_limits());
+  ledger_.apply_limits(std::move(stored.limits));
+  assignment_ = std::move(stored.assignment);
+  has_limits_ = true;
+  limits_guard_ = release_if_contended(std::move(guard));
+  co_return {};
+}
+
+Task<Result<QuotaLimits>> QuotaManager::read_stored_limits() {
+  const Bytes bytes = CO_TRY(co_await system_files_.read_file(SystemFile::kQuotaLimits));
+  volume_.locks.release_when_idle(make_lock_name(LockType::kSystemFiles));
+  co_return decode_quota_limits(bytes, volume_.superblock);
+}
+
+Task<Result<>> QuotaManager::change_stored_limits(LimitsChange change_limits) {
+  return system_files_.update_file(
+      SystemFile::kQuotaLimits,
+      [this, change = std::move(change_limits)](ByteSpan bytes) -> Result<Bytes> {
+        QuotaLimits limits = TRY(decode_quota_limits(bytes, volume_.superblock));
+        TRY(change(limits));
+        return encode_quota_limits(limits);
+      });
+}
+
+// Calls that charge `key` wait until the table has all of its usage. Others wait only for the write
+// of the limits.
+Task<Result<>> QuotaManager::change_limit(QuotaKey key, LimitsChange change_limits) {
+  std::ignore = co_await wait_for_adoptions();  // A later adopter merges the share by itself.
+  const LockGuard account_guard = CO_TRY(co_await recall_grants(key));
+  {
+    const Mutex::Guard mutex_guard = co_await limits_mutex_.lock();
+    limits_guard_ = {};
+    const LockGuard limits_guard = CO_TRY(co_await lock_exclusively(QuotaLock::kLimits));
+    has_limits_ = false;
+    CO_TRY(co_await change_stored_limits(std::move(change_limits)));
+  }
+  CO_TRY(co_await load_limits());
+  co_return co_await collect_usage();
+}
+
+Task<Result<>> QuotaManager::correct_account(QuotaKey key, QuotaAmount difference) {
+  const LockGuard guard = CO_TRY(co_await recall_grants(key));
+  CO_TRY(co_await wait_for_adoptions());
+  CO_TRY(co_await collect_usage());
+  co_return co_await update_quota_accounts(volume_, space_, {key},
+                                           [difference](QuotaKey, QuotaAccount& account) {
+                                             account.used += difference;
+                                             account.granted = {};
+                                           });
+}
+
+Task<Result<>> QuotaManager::collect_usage() {
+  const Mutex::Guard mutex_guard = co_await usage_mutex_.lock();
+  usage_guard_ = {};
+  usage_guard_released_.notify_all();
+  const LockGuard guard = CO_TRY(co_await lock_exclusively(QuotaLock::kUsage));
+  // The next call must queue behind the requests with which the other nodes take the lock back.
+  volume_.locks.release_when_idle(make_quota_lock_name(QuotaLock::kUsage));
+  CO_TRY(co_await merge_accounts(ledger_.list_accounts()));
+  co_return co_await volume_.log.checkpoint();
+}
+
+Task<> QuotaManager::keep_usage_lock() {
+  while (true) {
+    Mutex::Guard mutex_guard = co_await usage_mutex_.lock();
+    Result<LockGuard> guard = co_await volume_.locks.acquire(
+        make_quota_lock_name(QuotaLock::kUsage), LockMode::kProtectedRead);
+    if (!guard) {
+      co_return;
+    }
+    usage_guard_ = release_if_contended(std::move(*guard));
+    mutex_guard.reset();
+    while (usage_guard_) {
+      co_await usage_guard_released_.wait();
+    }
+  }
+}
+
+Task<Result<>> QuotaManager::wait_for_adoptions() {
+  const TimePoint deadline = volume_.get_loop().get_time() + kAdoptionTimeout;
+  while (volume_.get_loop().get_time() < deadline) {
+    const std::vector<Result<SlotHeader>> headers =
+        CO_TRY(co_await read_slot_headers(volume_, 0, volume_.view->used_slot_count));
+    bool is_complete = volume_.view->recoveries.empty();
+    for (size_t slot = 0; slot < headers.size(); ++slot) {
+      is_complete &= !headers[slot] || headers[slot]->entry_count == 0 ||
+                     volume_.view->find_member_in_slot(slot) != nullptr;
+    }
+    if (is_complete) {
+      co_return {};
+    }
+    co_await sleep_for(volume_.get_loop(), kRetryInterval);
+  }
+  co_return make_error(ETIMEDOUT, "the slot of a failed node has not been adopted yet");
+}
+
+// The merger runs in its own task, so that callers share one update and may be cancelled.
+Task<Result<>> QuotaManager::merge_accounts(std::vector<QuotaKey> keys) {
+  const std::shared_ptr<MergeBatch> batch = request_merge(keys);
+  while (!batch->result) {
+    co_await merge_finished_.wait();
+  }
+  co_return *batch->result;
+}
+
+std::shared_ptr<QuotaManager::MergeBatch> QuotaManager::request_merge(
+    const std::vector<QuotaKey>& keys) {
+  if (!next_batch_) {
+    next_batch_ = std::make_shared<MergeBatch>();
+  }
+  next_batch_->keys.insert(keys.begin(), keys.end());
+  merge_requested_.notify_all();
+  return next_batch_;
+}
+
+// A failed read need not end the incarnation, as a failed downconversion would. A failed write
+// does.
+Task<> QuotaManager::merge_until_successful(std::vector<QuotaKey> keys) {
+  while (!co_await merge_accounts(keys)) {
+    co_await sleep_for(volume_.get_loop(), kRetryInterval);
+  }
+}
+
+Task<> QuotaManager::run_merger() {
+  while (true) {
+    while (!next_batch_) {
+      co_await merge_requested_.wait();
+    }
+    const Mutex::Guard guard = co_await merge_mutex_.lock();
+    const std::shared_ptr<MergeBatch> batch = std::exchange(next_batch_, nullptr);
+    Result<> result;
+    while (result && !batch->keys.empty()) {
+      std::vector<QuotaKey> keys;
+      while (!batch->keys.empty() && keys.size() < kMaxUpdatedAccountCount) {
+        keys.push_back(batch->keys.extract(batch->keys.begin()).value());
+      }
+      result = co_await update_quota_accounts(
+          volume_, space_, std::move(keys), std::bind_front(&QuotaLedger::merge_account, &ledger_));
+    }
+    batch->result = result;
+    merge_finished_.notify_all();
+  }
+}
+
+Task<> QuotaManager::run_maintenance() {
+  EventLoop& loop = volume_.get_loop();
+  while (!volume_.has_format_2()) {
+    co_await ledger_.get_work_queue().wait_until(loop.get_time() + kMinMergePeriod);
+  }
+  tasks_.spawn(keep_usage_lock());
+  std::set<QuotaKey> fetched_keys;
+  for (TimePoint period_end = loop.get_time();;) {
+    const bool ends_period = loop.get_time() >= period_end;
+    if (ends_period) {
+      period_end =
+          loop.get_time() +
+          std::max(kMinMergePeriod, kMergePeriodPerMember * std::ssize(volume_.view->members));
+    }
+    QuotaLedger::Work work = ledger_.collect_work(ends_period);
+    if (ends_period) {
+      std::ranges::copy(choose_prefetched_grants(volume_.locks, ledger_, fetched_keys),
+                        std::back_inserter(work.keys_to_lock));
+    }
+    for (const QuotaKey key : work.keys_to_lock) {
+      if (locking_keys_.insert(key).second) {
+        tasks_.spawn(lock_account_in_background(key));
+      }
+    }
+    if (!work.keys_to_merge.empty()) {
+      request_merge(work.keys_to_merge);
+    }
+    co_await ledger_.get_work_queue().wait_until(period_end);
+  }
+}
+
+}  // namespace rollfs

@@ -1,0 +1,118 @@
+// Admits operations under the quota limits, and keeps the ledger's grants and limits current.
+#pragma once
+
+#include "fs/quota/quota_ledger.h"
+#include "fs/quota/quota_table.h"
+#include "fs/system/system_files.h"
+
+namespace rollfs {
+
+// The numbers of the kQuota locks, apart from one per account. They are part of the wire protocol.
+enum class QuotaLock : uint8_t {
+  kLimits = 0,      // PR: the node caches the limits.
+  kUsage = 1,       // PR: the node may have usage that the quota table lacks.
+  kRepair = 2,      // EX: the node corrects the accounts.
+  kAssignment = 3,  // EX: the node moves a tree to another project.
+};
+
+// Callers may hold any lock that precedes kQuota.
+class QuotaManager : private LockHooks {
+ public:
+  QuotaManager(Volume& volume, SpaceManager& space, SystemFiles& system_files, QuotaLedger& ledger);
+
+  // Follows the adoption of the entries of the node's own table.
+  void start();
+  // Merges every account and returns the grants. No usage may change afterward.
+  Task<> stop();
+
+  // Fails with EDQUOT if `charge` would exceed a limit. Returns a ready task if it has the grants.
+  Task<Result<QuotaReservation>> reserve(const QuotaCharge& charge);
+  // Returns nothing if reserve() might have to wait or fail.
+  std::optional<QuotaReservation> try_reserve(const QuotaCharge& charge);
+  // Reserves `amount` for those of `new_owners` that `old_owners` lacks.
+  Task<Result<QuotaReservation>> reserve_transfer(const QuotaOwners& old_owners,
+                                                  const QuotaOwners& new_owners,
+                                                  QuotaAmount amount);
+  // `check` returns true while this node frees orphans, for which a call waits before EDQUOT.
+  void set_reclaim_check(std::function<bool()> check) { is_reclaiming_ = std::move(check); }
+
+  // Makes the ledger's limits and get_assignment() current, until the caller next suspends.
+  Task<Result<>> load_limits();
+  // Its pending directories may be outdated.
+  [[nodiscard]] const std::optional<ProjectAssignment>& get_assignment() const {
+    return assignment_;
+  }
+  using LimitsChange = std::function<Result<>(QuotaLimits&)>;
+  Task<Result<QuotaLimits>> read_stored_limits();
+  // Only for the pending directories, which no node caches.
+  Task<Result<>> change_stored_limits(LimitsChange change_limits);
+  // Applies a change that affects no limit but that of `key`. Returns once every node enforces it.
+  Task<Result<>> change_limit(QuotaKey key, LimitsChange change_limits);
+
+  // Has every running node merge its usage, and write its inodes home.
+  Task<Result<>> collect_usage();
+  // Returns once no failed node's share awaits its adoption, or fails with ETIMEDOUT.
+  Task<Result<>> wait_for_adoptions();
+  // Takes no lock. The usage of other nodes lags, unless collect_usage() has preceded it.
+  Task<Result<QuotaUsage>> read_usage(std::vector<QuotaKey> keys);
+  // Adds `difference` to the usage of `key`, and cancels the grants that no slot holds.
+  Task<Result<>> correct_account(QuotaKey key, QuotaAmount difference);
+  Task<Result<LockGuard>> lock_exclusively(QuotaLock lock) const;
+
+  QuotaLedger& get_ledger() { return ledger_; }
+
+ private:
+  // Accounts that are merged together, and the result that their callers wait for.
+  struct MergeBatch {
+    std::set<QuotaKey> keys;
+    std::optional<Result<>> result;
+  };
+
+  void handle_conflict(LockName name, LockMode requested_mode) override;
+  Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
+                                        LockValue& value) override;
+
+  Task<Result<QuotaReservation>> wait_and_reserve(QuotaCharge charge);
+  Task<Result<>> reserve_for_owner(QuotaReservation& reservation, QuotaKey key, QuotaAmount amount);
+  Task<Result<QuotaAccounts>> read_accounts(std::vector<QuotaKey> keys);
+  Task<Result<LockGuard>> lock_account(QuotaKey key, LockMode mode);
+  // No node has a grant of `key` while the result exists.
+  Task<Result<LockGuard>> recall_grants(QuotaKey key);
+  Task<> lock_account_in_background(QuotaKey key);
+  Task<Result<>> lock_and_load_limits();
+
+  Task<Result<>> merge_accounts(std::vector<QuotaKey> keys);
+  std::shared_ptr<MergeBatch> request_merge(const std::vector<QuotaKey>& keys);
+  Task<> merge_until_successful(std::vector<QuotaKey> keys);
+  Task<> run_merger();
+  Task<> run_maintenance();
+  Task<> keep_usage_lock();
+
+  Volume& volume_;
+  SpaceManager& space_;
+  SystemFiles& system_files_;
+  QuotaLedger& ledger_;
+  std::function<bool()> is_reclaiming_;
+  bool is_started_ = false;
+  bool is_stopped_ = false;
+  WaitQueue started_;
+  bool has_limits_ = false;  // Those of the ledger are current.
+  std::optional<ProjectAssignment> assignment_;
+  // Each keeps its guard from being taken again while a local call waits for EX.
+  Mutex limits_mutex_;
+  Mutex usage_mutex_;
+  // They keep their locks from being evicted, until another node asks for them.
+  LockGuard limits_guard_;
+  LockGuard usage_guard_;
+  WaitQueue usage_guard_released_;
+  std::set<QuotaKey> locking_keys_;
+
+  std::shared_ptr<MergeBatch> next_batch_;
+  Mutex merge_mutex_;
+  WaitQueue merge_requested_;
+  WaitQueue merge_finished_;
+  TaskScope merger_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,255 @@
+#include "fs/quota/quota_service.h"
+
+#include "fs/damage/path_finder.h"
+#include "runtime/combinators.h"
+
+namespace rollfs {
+namespace {
+
+constexpr Duration kCollectionTimeout = 2s;
+constexpr Duration kSummaryTimeout = 500ms;
+constexpr Duration kPathCacheDuration = 5min;
+
+// Keeps `total` minus `free` equal to `used`, unless that exceeds the limit.
+void apply_limit(uint64_t& total, uint64_t& free, int64_t limit, int64_t used) {
+  if (limit != kUnlimited) {
+    used = std::min(std::max<int64_t>(used, 0), limit);
+    free = std::min<uint64_t>(free, limit - used);
+    total = used + free;
+  }
+}
+
+}  // namespace
+
+Result<> QuotaService::check_format() const {
+  if (!volume_.has_format_2()) {
+    return make_error(EOPNOTSUPP,
+                      "quotas need disk format 2; run `rollfs upgrade finalize --format 2`");
+  }
+  if (volume_.superblock.is_converting) {
+    return make_error(EBUSY, "quotas are available once the conversion to disk format 2 has ended");
+  }
+  return {};
+}
+
+Task<Result<std::pair<InodeId, InodeFields>>> QuotaService::read_directory_fields(
+    QuotaTarget target) {
+  const InodeId id = CO_TRY(co_await services_.inodes.identify_inode(target.id));
+  const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id));
+  if (!S_ISDIR(fields.mode)) {
+    co_return make_error(ENOTDIR);
+  }
+  co_return std::pair(id, fields);
+}
+
+// The table keeps the account of every project that an inode can still have.
+Task<Result<uint32_t>> QuotaService::choose_project_id() {
+  QuotaAccounts accounts = CO_TRY(co_await read_all_quota_accounts(volume_));
+  CO_TRY(co_await quotas_.load_limits());
+  for (const auto& [key, limit] : quotas_.get_ledger().get_limits()) {
+    accounts.try_emplace(key);
+  }
+  accounts.try_emplace({QuotaType::kProject, 0});
+  co_return accounts.rbegin()->first.id + 1;
+}
+
+Task<Result<std::vector<QuotaKey>>> QuotaService::list_removed_projects() {
+  std::vector<QuotaKey> keys;
+  const std::map<QuotaKey, QuotaLimit> limits = quotas_.get_ledger().get_limits();
+  for (const auto& [key, limit] : limits) {
+    if (key.type == QuotaType::kProject) {
+      const Result<InodeFields> fields = co_await services_.inodes.read_fields(limit.directory);
+      if (!fields && fields.error().code == ESTALE) {
+        keys.push_back(key);
+      }
+    }
+  }
+  const QuotaAccounts accounts = CO_TRY(co_await read_quota_accounts(volume_, keys));
+  std::erase_if(keys, [&](QuotaKey key) { return !accounts.at(key).used.is_zero(); });
+  co_return keys;
+}
+
+Task<Result<>> QuotaService::store_limit(QuotaKey key, InodeId directory, LimitChange change,
+                                         std::optional<ProjectAssignment> assignment) {
+  constexpr size_t kPruningInterval = 100;  // In limits.
+  CO_TRY(co_await quotas_.load_limits());
+  std::vector<QuotaKey> removed_projects;
+  if (quotas_.get_ledger().get_limits().size() % kPruningInterval == 0) {
+    removed_projects = CO_TRY(co_await list_removed_projects());
+  }
+  co_return co_await quotas_.change_limit(key, [&](QuotaLimits& stored) -> Result<> {
+    for (const QuotaKey project : removed_projects) {
+      stored.limits.erase(project);
+    }
+    QuotaLimit& limit = stored.limits[key];
+    limit = {{change.block_count.value_or(limit.amount.block_count),
+              change.inode_count.value_or(limit.amount.inode_count)},
+             directory};
+    if (stored.limits.size() > QuotaLimits::kMaxCount) {
+      return make_error(ENOSPC, "a volume can have at most {} quotas", QuotaLimits::kMaxCount);
+    }
+    if (assignment) {
+      stored.assignment = assignment;
+    }
+    return {};
+  });
+}
+
+Task<Result<>> QuotaService::set_limit(QuotaTarget target, LimitChange change) {
+  CO_TRY(check_format());
+  if (target.type != QuotaType::kProject) {
+    co_return co_await store_limit({target.type, static_cast<uint32_t>(target.id)}, {}, change, {});
+  }
+  const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
+  CO_TRY(co_await assigner_.finish_assignment());
+  const auto [id, fields] = CO_TRY(co_await read_directory_fields(target));
+  uint32_t project_id = fields.project_id;
+  std::optional<ProjectAssignment> assignment;
+  if (!fields.is_project_root) {
+    project_id = CO_TRY(co_await choose_project_id());
+    assignment = {fields.project_id, project_id, id, {id}};
+  }
+  CO_TRY(co_await store_limit({QuotaType::kProject, project_id}, id, change, assignment));
+  co_return co_await assigner_.finish_assignment();
+}
+
+Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
+  CO_TRY(check_format());
+  if (target.type != QuotaType::kProject) {
+    const QuotaKey key{target.type, static_cast<uint32_t>(target.id)};
+    co_return co_await quotas_.change_limit(key, [key](QuotaLimits& stored) -> Result<> {
+      if (stored.limits.erase(key) == 0) {
+        return make_error(ENOENT, "{} has no quota", key.to_string());
+      }
+      return {};
+    });
+  }
+  const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
+  CO_TRY(co_await assigner_.finish_assignment());
+  const auto [id, fields] = CO_TRY(co_await read_directory_fields(target));
+  if (!fields.is_project_root) {
+    co_return make_error(ENOENT, "the directory has no quota of its own");
+  }
+  const InodeFields parent = CO_TRY(co_await services_.inodes.read_fields(fields.parent));
+  const QuotaKey key{QuotaType::kProject, fields.project_id};
+  const ProjectAssignment assignment{key.id, id == kRootInode ? 0 : parent.project_id, id, {id}};
+  CO_TRY(co_await quotas_.change_limit(key, [&](QuotaLimits& stored) -> Result<> {
+    stored.limits.erase(key);
+    stored.assignment = assignment;
+    return {};
+  }));
+  co_return co_await assigner_.finish_assignment();
+}
+
+Task<bool> QuotaService::try_collect_usage() {
+  paths_.clear();
+  co_return check_format() &&
+      co_await run_with_timeout(volume_.get_loop(), kCollectionTimeout, quotas_.collect_usage());
+}
+
+Task<Result<std::string>> QuotaService::read_project_path(InodeId directory) {
+  if (const TimePoint now = volume_.get_loop().get_time(); now >= paths_expiry_) {
+    paths_.clear();
+    paths_expiry_ = now + kPathCacheDuration;
+  }
+  if (!paths_.contains(directory)) {
+    const Result<InodeFields> fields = co_await services_.inodes.read_fields(directory);
+    Result<std::string> path;
+    if (fields) {
+      path = co_await find_path(services_, fields->parent.number, directory.number);
+    }
+    paths_[directory] = path.value_or("");
+  }
+  co_return paths_.at(directory);
+}
+
+Task<Result<QuotaReport>> QuotaService::make_report(QuotaKey key, QuotaAmount used) {
+  CO_TRY(co_await quotas_.load_limits());
+  QuotaReport report{.key = key, .used = used};
+  const std::map<QuotaKey, QuotaLimit>& limits = quotas_.get_ledger().get_limits();
+  if (!limits.contains(key)) {
+    co_return report;
+  }
+  report.limit = limits.at(key).amount;
+  if (key.type == QuotaType::kProject) {
+    const std::optional<ProjectAssignment>& assignment = quotas_.get_assignment();
+    report.is_being_assigned = assignment && assignment->new_project == key.id;
+    report.path = CO_TRY(co_await read_project_path(limits.at(key).directory));
+  }
+  co_return report;
+}
+
+Task<Result<QuotaReport>> QuotaService::read_report(QuotaTarget target) {
+  CO_TRY(check_format());
+  QuotaKey key{target.type, static_cast<uint32_t>(target.id)};
+  if (target.type == QuotaType::kProject) {
+    key.id = CO_TRY(co_await read_directory_fields(target)).second.project_id;
+    if (key.id == 0) {
+      co_return make_error(ENOENT, "neither the directory nor any above it has a quota");
+    }
+  }
+  const QuotaUsage usage = CO_TRY(co_await quotas_.read_usage({key}));
+  co_return co_await make_report(key, usage.at(key));
+}
+
+Task<Result<std::vector<QuotaReport>>> QuotaService::read_reports(bool includes_unlimited) {
+  CO_TRY(check_format());
+  std::vector<QuotaKey> keys;
+  if (includes_unlimited) {
+    const QuotaAccounts accounts = CO_TRY(co_await read_all_quota_accounts(volume_));
+    for (const auto& [key, account] : accounts) {
+      keys.push_back(key);
+    }
+  }
+  CO_TRY(co_await quotas_.load_limits());
+  for (const auto& [key, limit] : quotas_.get_ledger().get_limits()) {
+    keys.push_back(key);
+  }
+  const QuotaUsage usage = CO_TRY(co_await quotas_.read_usage(std::move(keys)));
+  std::vector<QuotaReport> reports;
+  for (const auto& [key, used] : usage) {
+    QuotaReport report = CO_TRY(co_await make_report(key, used));
+    const bool is_removed = key.type == QuotaType::kProject && report.path.empty();
+    if (!used.is_zero() || (report.limit && !is_removed)) {
+      reports.push_back(std::move(report));
+    }
+  }
+  co_return reports;
+}
+
+Task<SpaceSummary> QuotaService::read_summary() {
+  EventLoop& loop = volume_.get_loop();
+  SpaceSummary summary;
+  if (auto usage = co_await run_with_timeout(loop, kSummaryTimeout, services_.space.get_usage())) {
+    summary.usage = *usage;
+  }
+  if (auto quotas = co_await run_with_timeout(loop, kSummaryTimeout, read_reports(false))) {
+    summary.quotas = std::move(*quotas);
+  }
+  co_return summary;
+}
+
+Task<Result<CheckedAccounts>> QuotaService::check_accounts(bool repairs) {
+  TRY(check_format());
+  return check_quota_accounts(volume_, quotas_, repairs);
+}
+
+Task<Result<SpaceUsage>> QuotaService::get_space_usage(InodeId id) {
+  SpaceUsage usage = CO_TRY(co_await services_.space.get_usage());
+  CO_TRY(co_await quotas_.load_limits());
+  const std::map<QuotaKey, QuotaLimit>& limits = quotas_.get_ledger().get_limits();
+  if (limits.empty() || limits.rbegin()->first.type != QuotaType::kProject) {
+    co_return usage;
+  }
+  const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
+  const QuotaKey key{QuotaType::kProject, fields ? fields->project_id : 0};
+  if (limits.contains(key)) {
+    const QuotaAmount limit = limits.at(key).amount;
+    const QuotaAmount used = CO_TRY(co_await quotas_.read_usage({key})).at(key);
+    apply_limit(usage.total_blocks, usage.free_blocks, limit.block_count, used.block_count);
+    apply_limit(usage.total_inodes, usage.free_inodes, limit.inode_count, used.inode_count);
+  }
+  co_return usage;
+}
+
+}  // namespace rollfs

@@ -1,0 +1,81 @@
+// What the commands and statfs ask of the quotas.
+#pragma once
+
+#include "fs/quota/project_assigner.h"
+#include "fs/quota/quota_check.h"
+
+namespace rollfs {
+
+// `id` is a user ID, a group ID, or the inode number of a directory.
+struct QuotaTarget {
+  QuotaType type = QuotaType::kUser;
+  uint64_t id = 0;
+};
+
+// A missing value stays as it is.
+struct LimitChange {
+  std::optional<int64_t> block_count;
+  std::optional<int64_t> inode_count;
+};
+
+struct QuotaReport {
+  QuotaKey key;
+  std::string path;  // Of a project's directory, from the root of the volume. Empty if unknown.
+  QuotaAmount used;
+  std::optional<QuotaAmount> limit;
+  bool is_being_assigned = false;  // `used` lacks a part of the tree.
+};
+
+struct SpaceSummary {
+  std::optional<SpaceUsage> usage;
+  std::optional<std::vector<QuotaReport>> quotas;
+};
+
+class QuotaService {
+ public:
+  explicit QuotaService(const NamespaceServices& services)
+      : services_(services), volume_(services.volume), quotas_(services.quotas) {
+    quotas_.set_reclaim_check(std::bind_front(&OrphanReclaimer::is_freeing, &services.orphans));
+  }
+
+  void start() { assigner_.start(); }
+  void stop() { assigner_.stop(); }
+
+  // Both return once every node enforces the result, and a tree has its project.
+  Task<Result<>> set_limit(QuotaTarget target, LimitChange change);
+  Task<Result<>> delete_limit(QuotaTarget target);
+
+  // Has all nodes merge their usage. Returns false if one does not answer in time.
+  Task<bool> try_collect_usage();
+  // For a directory, reports the project that contains it.
+  Task<Result<QuotaReport>> read_report(QuotaTarget target);
+  // Reports the accounts with a limit, and with `includes_unlimited` all others that are in use.
+  Task<Result<std::vector<QuotaReport>>> read_reports(bool includes_unlimited);
+  // For monitoring: disturbs no other node, and omits what it cannot read in time.
+  Task<SpaceSummary> read_summary();
+  Task<Result<CheckedAccounts>> check_accounts(bool repairs);
+
+  // The usage of the volume, narrowed to the limits of the project of `id`.
+  Task<Result<SpaceUsage>> get_space_usage(InodeId id);
+
+ private:
+  [[nodiscard]] Result<> check_format() const;
+  Task<Result<std::pair<InodeId, InodeFields>>> read_directory_fields(QuotaTarget target);
+  Task<Result<>> store_limit(QuotaKey key, InodeId directory, LimitChange change,
+                             std::optional<ProjectAssignment> assignment);
+  Task<Result<uint32_t>> choose_project_id();
+  Task<Result<std::vector<QuotaKey>>> list_removed_projects();
+  // Returns an empty path if the directory has been removed.
+  Task<Result<std::string>> read_project_path(InodeId directory);
+  Task<Result<QuotaReport>> make_report(QuotaKey key, QuotaAmount used);
+
+  const NamespaceServices& services_;
+  Volume& volume_;
+  QuotaManager& quotas_;
+  ProjectAssigner assigner_{services_};
+  // Monitoring would otherwise take the locks of all ancestors at each poll.
+  std::map<InodeId, std::string> paths_;
+  TimePoint paths_expiry_;
+};
+
+}  // namespace rollfs
