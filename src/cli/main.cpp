@@ -21,6 +21,7 @@
 #include "cli/secret_command.h"
 #include "cli/settings_commands.h"
 #include "cli/status_command.h"
+#include "cli/trim_command.h"
 #include "cli/upgrade_command.h"
 #include "cli/upgrade_node_command.h"
 #include "cli/usage_command.h"
@@ -69,6 +70,7 @@ int main(int argument_count, char** arguments) {
   add_grow_command(app, action);
   add_fsck_command(app, action);
   add_scrub_command(app, action);
+  add_trim_command(app, action);
   add_secret_command(app, action);
   add_disk_command(app, action);
   add_cluster_command(app, action);

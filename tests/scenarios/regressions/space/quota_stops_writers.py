@@ -49,7 +49,9 @@ def run_test() -> int:
         run_rollfs("quota", "set", mount, "--path", show, "--capacity", LIMIT)
         writers = [
             CONTEXT.Process(
-                target=append_until_error, args=(cluster.get_path(node, f"show/{node}"),), daemon=True
+                target=append_until_error,
+                args=(cluster.get_path(node, f"show/{node}"),),
+                daemon=True,
             )
             for node in range(NODE_COUNT)
         ]
