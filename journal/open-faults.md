@@ -151,12 +151,13 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Space
 
-- Stores to mapped holes and [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
+- On disk format 1, [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
-- `statfs` omits the blocks that are reserved for mapped holes until they are written.
+- [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
+  A directory that moves twice during an assignment whose node then fails can keep files in the wrong project.
 
 ### Reports whose scripts are lost
 
@@ -240,7 +241,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
-- **Quotas, and change notification across nodes.**
+- **Change notification across nodes.**
+- **Soft quotas**, and `quota get` for an unprivileged user.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).

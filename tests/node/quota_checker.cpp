@@ -8,11 +8,12 @@ namespace rollfs {
 
 Result<> QuotaChecker::set_limits(SimulatedNode& node, int64_t free_block_count) {
   QuotaService& quotas = node.get_daemon().find_incarnation()->get_filesystem().get_quotas();
-  const QuotaTarget owner{QuotaType::kUser, 0};
+  const QuotaTarget tree{QuotaType::kProject, kRootInode.number};
+  TRY(node.run_task(quotas.set_limit(tree, {})));
   const int64_t limit =
-      TRY(node.run_task(quotas.read_report(owner))).used.block_count + free_block_count;
-  TRY(node.run_task(quotas.set_limit({QuotaType::kProject, kRootInode.number}, {limit})));
-  TRY(node.run_task(quotas.set_limit(owner, {limit + 8})));
+      TRY(node.run_task(quotas.read_report(tree))).used.block_count + free_block_count;
+  TRY(node.run_task(quotas.set_limit(tree, {limit})));
+  TRY(node.run_task(quotas.set_limit({QuotaType::kGroup, 0}, {limit + 8})));
   tasks_.spawn(watch_table(limit));
   return {};
 }
