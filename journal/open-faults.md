@@ -275,7 +275,6 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
-- Simulator seed 1001082 gave a stale lookup on an intermediate commit. It passes now, and was not traced.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.

@@ -33,6 +33,11 @@ The runs of one binary differ by up to 3% in their messages, which is more than 
 It lost a name on a volume of 1 GiB, whose spare space ended a quarantine early, to a write that was 47 s late. [No quarantine ends early](late-writes.md#when-space-is-short) any more,
 and the simulator now delays writes by up to 150 s on every volume.
 
+## Simulator seed 1001082
+
+Its stale lookup was a fault of the simulator's kernel model, which cached the name of a file whose create a rejoin had finished. The FUSE layer does not.
+The seed passes at `66628c7`, and fails there again once the model ignores `Entry::may_be_renamed`.
+
 ## Second reading
 
 A model that wrote none of the changes read the changed tests and `docs/limits.md`. It found one new wrong result, which the replacement of an expected failure
