@@ -406,7 +406,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_applied(receipt)) {
       return interrupted_calls_.finish_link(receipt->inode);
     }
-    return link_file(services_, id, parent, name, std::move(check), receipt);
+    return deferred_creations_.delay_failure(
+        link_file(services_, id, parent, name, std::move(check), receipt));
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,
@@ -423,7 +424,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_applied(receipt)) {
       return Result<>();
     }
-    return remove_empty_directory(services_, {parent, name, check, std::move(expected)}, receipt);
+    return deferred_creations_.delay_failure(
+        remove_empty_directory(services_, {parent, name, check, std::move(expected)}, receipt));
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
@@ -432,9 +434,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_applied(receipt)) {
       return Result<>();
     }
-    return rename_entry(
+    return deferred_creations_.delay_failure(rename_entry(
         services_, {source_parent, source_name, checks.source, std::move(expected.source)},
-        {target_parent, target_name, checks.target, std::move(expected.target)}, mode, receipt);
+        {target_parent, target_name, checks.target, std::move(expected.target)}, mode, receipt));
   }
 
   Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
@@ -444,7 +446,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override {
     budget_.record_operation();
-    return resolver_.read_directory(id, cookie, max_count);
+    return deferred_creations_.delay_result(resolver_.read_directory(id, cookie, max_count));
   }
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override {
@@ -594,9 +596,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
   DataLossOperations losses_{volume_, inodes_};
-  NamespaceServices services_{volume_,      space_,   inodes_,  references_, files_,   buckets_,
-                              directories_, times_,   sharing_, scratch_,    orphans_, resolver_,
-                              watcher_,     pending_, losses_,  quotas_};
+  DeferredCreations deferred_creations_{log_};
+  NamespaceServices services_{volume_,  space_,   inodes_,      references_,
+                              files_,   buckets_, directories_, times_,
+                              sharing_, scratch_, orphans_,     resolver_,
+                              watcher_, pending_, losses_,      deferred_creations_,
+                              quotas_};
   QuotaService quota_service_{services_};
   SharedMemoryRecovery shared_memory_{services_};
   RecordConverter converter_{services_, system_files_};

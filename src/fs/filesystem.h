@@ -48,7 +48,8 @@ struct Entry {
   // may for a non-directory that it has created.
   bool is_name_cacheable = false;
   bool was_created = false;
-  bool may_be_renamed = false;  // It was created before a rejoin, so its name is not cacheable.
+  bool may_be_renamed = false;     // It was created before a rejoin, so its name is not cacheable.
+  bool is_commit_pending = false;  // See NewFile::may_defer_commit.
 };
 
 struct NewFile {
@@ -60,6 +61,9 @@ struct NewFile {
   bool is_exclusive = true;           // If false, an existing entry is returned instead of EEXIST.
   uint32_t umask = 0;                 // A default ACL of the parent overrides it.
   bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
+  // The call may return before its commit. Every other call that could see the file waits for that,
+  // so the creator confirms it with get_attributes().
+  bool may_defer_commit = false;
   NameCheck check_name;
   ChangeReceipt* receipt = nullptr;
 };

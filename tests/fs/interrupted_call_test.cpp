@@ -72,7 +72,7 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
   }
 
   // The reversion during the absence makes a second execution visible.
-  void interrupt_at_every_step(const Change& change) {
+  void run_interruptions(const Change& change) {
     for (size_t step = 1;; ++step) {
       SCOPED_TRACE(testing::Message() << "step " << step);
       PendingCall call(get_node(kCaller), change.start());
@@ -87,9 +87,33 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
       ASSERT_NE(change.try_revert(), was_durable);
     }
     EXPECT_GT(probes_.get_count("frontend.request_repeated"), 0);
+  }
+
+  void interrupt_at_every_step(const Change& change) {
+    run_interruptions(change);
     EXPECT_GT(probes_.get_count("fs.interrupted_call_finished") +
                   probes_.get_count("fs.interrupted_call_repeated"),
               0);
+  }
+
+  // `prepare` runs before each attempt.
+  void interrupt_deferred_creation(const std::function<void()>& prepare) {
+    const NewFile file{.mode = S_IFREG, .is_opened_for_update = true, .may_defer_commit = true};
+    run_interruptions({[&] {
+                         prepare();
+                         return drop_entry(get_mount(),
+                                           get_mount().create(kRootInode, "new", file));
+                       },
+                       [&] {
+                         const bool exists = get_observer().unlink_file("/new").has_value();
+                         cluster_->advance_clock(exists ? GracePeriod::kDuration + 1s : 0s);
+                         return exists;
+                       }});
+    if (GetParam() == Fault::kDiskOutage) {
+      EXPECT_GT(probes_.get_count("kernel_model.lost_creation_retried"), 0);
+    } else if (GetParam() == Fault::kEviction) {
+      EXPECT_GT(probes_.get_count("kernel_model.freed_creation_confirmed"), 0);
+    }
   }
 
   bool try_revert_data(std::string_view changed_data) {
@@ -164,6 +188,22 @@ TEST_P(InterruptedCallTest, ExclusiveCreation) {
          return drop_entry(get_mount(), get_mount().create(kRootInode, "new", {.mode = S_IFREG}));
        },
        [&] { return get_observer().unlink_file("/new").has_value(); }});
+}
+
+TEST_P(InterruptedCallTest, DeferredCreation) {
+  interrupt_deferred_creation([] {});
+}
+
+TEST_P(InterruptedCallTest, DeferredCreationOfAPendingName) {
+  interrupt_deferred_creation([&] {
+    for (size_t turn = 0; turn < 6; ++turn) {
+      SimulatedNode& node = get_node(turn % 3);
+      const InodeId file = require_value(node.create_file("/scratch"));
+      require_value(node.unlink_file("/scratch"));
+      node.close_file(file);
+    }
+  });
+  EXPECT_GT(probes_.get_count("fs.pending_name_adopted"), 0);
 }
 
 TEST_P(InterruptedCallTest, DirectoryCreation) {

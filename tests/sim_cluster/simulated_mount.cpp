@@ -441,7 +441,8 @@ void SimulatedMount::store_entry(const Call& call, const Result<Entry>& entry,
   const std::optional<TimePoint> stable_time = filesystem_->get_entries_stable_time(name->first);
   std::optional<CacheCallback> backing_callback;
   if (entry &&
-      (is_directory ? entry->is_name_cacheable : entry->was_created && !entry->may_be_renamed)) {
+      (is_directory ? entry->is_name_cacheable
+                    : entry->was_created && !entry->may_be_renamed && !entry->is_commit_pending)) {
     backing_callback = CacheCallback::kRevokeName;
   } else if (!is_directory && call.is_repeatable && stable_time && *stable_time < call.start_time) {
     backing_callback = CacheCallback::kRevokeEntries;
@@ -518,12 +519,43 @@ Task<Result<>> SimulatedMount::change_xattr(InodeId id, XattrChange change) {
       });
 }
 
+// Every other open() with O_RDWR may defer its commit, so that each test runs both paths.
 Task<Result<Entry>> SimulatedMount::create(InodeId parent, std::string_view name, NewFile file) {
-  return forward_change<Entry>({.names = {{parent, std::string(name)}}},
-                               [parent, name = std::string(name), file = std::move(file)](
-                                   Filesystem& filesystem, ChangeReceipt* receipt) {
-                                 return filesystem.create(parent, name, add_receipt(file, receipt));
-                               });
+  file.may_defer_commit |= file.is_opened_for_update && creation_count_++ % 2 == 0;
+  return create_and_confirm({parent, std::string(name)}, std::move(file));
+}
+
+// As open() and Operations::confirm_creation().
+Task<Result<Entry>> SimulatedMount::create_and_confirm(KernelCacheModel::Name name, NewFile file) {
+  const auto receipt = std::make_shared<ChangeReceipt>();
+  file.receipt = receipt.get();
+  Entry entry = CO_TRY(co_await forward_call<Entry>(
+      {.inodes = {name.first}, .change = {{.names = {name}}}, .name = name, .receipt = receipt},
+      [name, file](Filesystem& filesystem) {
+        return filesystem.create(name.first, name.second, file);
+      }));
+  if (!std::exchange(entry.is_commit_pending, false)) {
+    co_return entry;
+  }
+  const InodeId id = entry.attributes.id;
+  const Result<Attributes> attributes = co_await get_attributes(id);
+  if (attributes) {
+    co_return entry;
+  }
+  Result<> resolution = Failure(attributes.error());
+  if (attributes.error().code == ESTALE) {
+    resolution = co_await forward_call<void>(
+        {.receipt = receipt}, [](Filesystem&) { return Task<Result<>>(Result<>()); });
+  }
+  if (resolution && is_applied(receipt.get())) {
+    count_probe("kernel_model.freed_creation_confirmed");
+    co_return entry;
+  }
+  drop_references(id, 1);
+  CO_TRY(resolution);
+  count_probe("kernel_model.lost_creation_retried");
+  file.may_defer_commit = false;
+  co_return co_await create_and_confirm(name, file);
 }
 
 Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFile file) {

@@ -187,6 +187,7 @@ class SimulatedMount : public MountFrontend,
   template <typename T>
   Task<Result<T>> forward_change(KernelCacheModel::Change change, ChangeOperation<T> operation);
   Task<Result<Entry>> lookup_name(KernelCacheModel::Name name);
+  Task<Result<Entry>> create_and_confirm(KernelCacheModel::Name name, NewFile file);
   void store_entry(const Call& call, const Result<Entry>& entry,
                    KernelCacheModel::Lifetime lifetime);
   Duration choose_caller_delay();
@@ -222,6 +223,7 @@ class SimulatedMount : public MountFrontend,
   OpenFileModel open_files_{loop_};
   WaitQueue attached_;
   uint64_t call_count_ = 0;
+  uint64_t creation_count_ = 0;
   std::map<uint64_t, std::shared_ptr<Call>> calls_;  // By number, until they are released.
   std::optional<ReferenceRestorer> restorer_;
   RequestScheduler scheduler_;

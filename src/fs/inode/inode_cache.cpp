@@ -134,7 +134,7 @@ Task<Result<LockedInode>> InodeCache::wait_for_inode(InodeId id,
   std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
   LockedInode locked = begin_use(std::move(guard), std::move(inode));
   if (!is_exclusive && locked->has_pending_commit()) {
-    CO_TRY(co_await volume_.log.commit());
+    CO_TRY(co_await locked->wait_for_pending_commit());
   }
   co_return locked;
 }
@@ -287,7 +287,7 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
   }
   const std::shared_ptr<Inode> inode = CO_TRY(co_await find_or_load(id, guard));
   if (inode->has_pending_commit()) {
-    CO_TRY(co_await volume_.log.commit());
+    CO_TRY(co_await inode->wait_for_pending_commit());
   }
   co_return inode->get_fields();
 }

@@ -71,6 +71,7 @@ class Inode : public Serializable {
   // then a crash can undo it, so no call may report it.
   void record_pending_commit() { pending_commit_ = volume_.log.get_commit_mark(); }
   [[nodiscard]] bool has_pending_commit() const { return !volume_.log.is_durable(pending_commit_); }
+  Task<Result<>> wait_for_pending_commit() { return volume_.log.wait_for_commit(pending_commit_); }
   // True if a node has failed while it may have had uncommitted data of the file.
   [[nodiscard]] bool has_abandoned_write_intent() const {
     return fields_.write_intent != 0 && !own_write_intent;

@@ -262,10 +262,17 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
                                    insert_name(services, vacant, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   reservation = {};
-  CO_TRY(co_await services.volume.complete_change({parent}));
+  const bool defers_commit =
+      file.may_defer_commit && S_ISREG(file.mode) && !services.volume.is_writeback;
+  if (defers_commit) {
+    services.deferred_creations.start_commit(*inode);
+  } else {
+    CO_TRY(co_await services.volume.complete_change({parent}));
+  }
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
-                  .was_created = true};
+                  .was_created = true,
+                  .is_commit_pending = defers_commit};
 }
 
 }  // namespace
@@ -311,6 +318,7 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
   while (true) {
     NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, file));
     if (locked.entry != nullptr && file.is_exclusive) {
+      CO_TRY(co_await services.deferred_creations.wait_for_commits());
       co_return make_error(EEXIST);
     }
     if (locked.entry != nullptr) {

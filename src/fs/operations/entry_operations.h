@@ -4,6 +4,7 @@
 #include "fs/directory/directory_watcher.h"
 #include "fs/directory/name_resolver.h"
 #include "fs/operations/data_loss_operations.h"
+#include "fs/operations/deferred_creations.h"
 #include "fs/policy/scratch_predictor.h"
 #include "fs/space/orphan_reclaimer.h"
 
@@ -26,6 +27,7 @@ struct NamespaceServices {
   DirectoryWatcher& watcher;
   PendingNames& pending_names;
   DataLossOperations& losses;
+  DeferredCreations& deferred_creations;
   QuotaManager& quotas;
 
   // Locks the inode that a locked bucket lists, so it must exist and have a link.

@@ -5,6 +5,7 @@
 
 #include "fuse/names/entry_cache_policy.h"
 #include "fuse/names/inode_table.h"
+#include "fuse/names/lock_queue_detector.h"
 #include "runtime/sync.h"
 
 namespace rollfs {
@@ -16,6 +17,7 @@ struct DirectoryState {
   };
 
   DirectoryUsage usage;
+  LockQueueDetector lock_queue;
   // The names of files and the absent names with a timeout, in the order of their processing.
   std::list<CachedLookup> cached_lookups;
   TimePoint last_lookup_expiry = TimePoint::min();

@@ -103,6 +103,12 @@ uint64_t get_copied_size(const Request& request) {
 }  // namespace
 
 Task<Result<Reply>> Operations::get_attributes(Request& request) {
+  const ChangeReceipt* creation =
+      table_.get_record().find_creation(request.header.nodeid, request.header.pid);
+  return creation != nullptr ? confirm_creation(request, *creation) : read_attributes(request);
+}
+
+Task<Result<Reply>> Operations::read_attributes(Request& request) {
   const InodeId id = TRY(resolve_inode(request.header.nodeid));
   const Attributes* pushed = permissions_.find_pushed_attributes(request);
   return and_then(pushed != nullptr ? Result<Attributes>(*pushed) : filesystem_.get_attributes(id),

@@ -110,6 +110,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
       request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
   if (!entry) {
+    get_lock_queue(request).record_acquisition(request.header.pid, start_time);
     resolved_names_.record_lookup(request.header.pid, full_name, 0);
     if (table_.get_inode(request.header.nodeid).is_unlinked) {
       names_.release_name(full_name);

@@ -51,6 +51,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   NewFile file = make_new_file(request, input.mode, input.umask);
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   file.is_opened_for_update = (input.flags & O_ACCMODE) == O_RDWR;
+  file.may_defer_commit = may_defer_commit(request);
   NameChecker checker(request.header, table_, file.mode);
   file.check_name = checker.make_check({request.header.nodeid, name});
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));
@@ -91,10 +92,18 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   if (duration > 0s) {
     resolved_names_.share_name({request.header.nodeid, name});
   }
+  get_lock_queue(request).record_release(request.header.pid, loop_.get_time());
+  if (entry.is_commit_pending ||
+      (entry.was_created && duration == 0s && can_keep_creation(request))) {
+    table_.get_record().keep_creation(*get_receipt(request), request.entry_inode,
+                                      request.header.pid);
+  }
   co_return Reply{
       .body = body,
       .max_name_duration = duration,
-      .max_attribute_duration = std::min(duration, get_attribute_duration(entry.attributes))};
+      .max_attribute_duration = entry.is_commit_pending
+                                    ? 0s
+                                    : std::min(duration, get_attribute_duration(entry.attributes))};
 }
 
 Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
@@ -169,6 +178,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
   const KernelInodeId inode = resolved_names_.remove_name(full_name);
   record_link_removal(table_, inode, request);
   request.unlinked_inodes = {inode};
+  get_lock_queue(request).record_release(request.header.pid, loop_.get_time());
   const KernelInode& removed = table_.get_inode(inode);
   if (removed.open_count > 0) {
     metadata_cache_.record_scratch_file(request.header.nodeid, removed.lookup_count > 1);

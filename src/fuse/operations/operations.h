@@ -63,6 +63,16 @@ class Operations {
   }
 
  private:
+  // creation_confirmation.cpp
+  [[nodiscard]] bool can_keep_creation(const Request& request) const;
+  // True if the GETATTR that follows the CREATE `request` may wait for its commit instead.
+  bool may_defer_commit(const Request& request);
+  // Executes that GETATTR. `receipt` is that of the CREATE.
+  Task<Result<Reply>> confirm_creation(Request& request, ChangeReceipt receipt);
+  LockQueueDetector& get_lock_queue(const Request& request) {
+    return get_directory_state(table_.get_inode(request.header.nodeid)).lock_queue;
+  }
+
   // export_operations.cpp
   Task<Result<Reply>> lookup_handle(Request& request);
   Task<Result<Reply>> lookup_parent(Request& request);
@@ -149,6 +159,7 @@ class Operations {
 
   // inode_operations.cpp
   Task<Result<Reply>> get_attributes(Request& request);
+  Task<Result<Reply>> read_attributes(Request& request);
   Task<Result<Reply>> set_attributes(Request& request);
   // For a SETATTR without flags.
   Task<Result<bool>> is_from_chown(const Request& request, InodeId id);
@@ -219,6 +230,7 @@ class Operations {
   ResolvedNames resolved_names_{loop_, table_};
   AccessTimeUpdater access_times_;
   uint32_t substitute_count_ = 0;
+  TimePoint deferral_suspension_end_;
   std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kFileOffset = 528 * kMiB;
 constexpr uint64_t kProtectionOffset = kFileOffset - kMiB;
 // Raise it with each change of the layout or of the description.
-constexpr uint64_t kLayoutVersion = 6;
+constexpr uint64_t kLayoutVersion = 7;
 constexpr uint64_t kCopyStride = ((sizeof(RecoveryMemory) / kMiB) + 1) * kMiB;
 
 static_assert(sizeof(SharedState) <= kProtectionOffset);

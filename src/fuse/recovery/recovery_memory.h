@@ -86,6 +86,9 @@ struct RecordedChange {
   // A COPY_FILE_RANGE has copied the first size, and the receipt is for the rest of the second.
   uint32_t copied_size = 0;
   uint32_t pending_copied_size = 0;
+  // Unless 0, the record belongs to no request. See RecoveryRecord::keep_creation().
+  uint32_t created_inode = 0;
+  uint32_t creator_thread_id = 0;
 };
 
 // Maps the part of the file of a SharedState that holds the ScratchJournal, for the life of the

@@ -40,7 +40,11 @@ void RecoveryRecord::adopt_memory(RecoveryMemory& memory, const NameVisitor& vis
     entry_indexes_[{entry.kind, entry.inode, entry.key}] = index;
   });
   changes_.attach_array(memory.changes, [&](uint32_t index, const RecordedChange& change) {
-    inherited_change_indexes_[change.request_id] = index;
+    if (change.created_inode != 0) {
+      creation_indexes_[change.created_inode] = index;
+    } else {
+      inherited_change_indexes_[change.request_id] = index;
+    }
   });
 }
 
@@ -67,6 +71,36 @@ void RecoveryRecord::erase_inherited_changes() {
   inherited_change_indexes_.clear();
 }
 
+void RecoveryRecord::keep_creation(const ChangeReceipt& receipt, KernelInodeId inode,
+                                   uint32_t thread_id) {
+  end_creation(inode);  // A daemon can have crashed before it published that inode.
+  if (const auto index = changes_.insert({.receipt = receipt,
+                                          .created_inode = static_cast<uint32_t>(inode),
+                                          .creator_thread_id = thread_id})) {
+    creation_indexes_[inode] = *index;
+  } else {
+    handle_overflow(RecoveryMemory::kChangeCapacity, "pending changes");
+  }
+}
+
+const ChangeReceipt* RecoveryRecord::find_creation(KernelInodeId inode, uint32_t thread_id) {
+  const auto found = creation_indexes_.find(inode);
+  if (found == creation_indexes_.end()) {
+    return nullptr;
+  }
+  const RecordedChange& change = changes_.get_value(found->second);
+  return change.creator_thread_id == thread_id && change.receipt.inode == get_inode(inode).id
+             ? &change.receipt
+             : nullptr;
+}
+
+void RecoveryRecord::end_creation(KernelInodeId inode) {
+  if (const auto found = creation_indexes_.find(inode); found != creation_indexes_.end()) {
+    changes_.erase(found->second);
+    creation_indexes_.erase(found);
+  }
+}
+
 void RecoveryRecord::handle_overflow(uint32_t capacity, std::string_view content) {
   if (memory_->validity_tag != 0) {
     log_error("a crash of the daemon will end the mount: it has over {} {}", capacity, content);
@@ -91,6 +125,7 @@ void RecoveryRecord::erase_inode(KernelInodeId inode) {
   state.lookup_count = 0;
   order_stores();
   state = {};
+  end_creation(inode);
 }
 
 RecoveryRecord::NameSlot RecoveryRecord::insert_name(KernelInodeId inode, KernelInodeId parent,

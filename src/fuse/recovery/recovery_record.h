@@ -1,6 +1,7 @@
 // Keeps a RecoveryMemory current. See journal/daemon-restart.md.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <string_view>
@@ -38,6 +39,14 @@ class RecoveryRecord {
   // Call it once the kernel has resent all requests. The crashed daemon has answered the others.
   void erase_inherited_changes();
 
+  // Keeps the `receipt` of a CREATE for the GETATTR that the same open() can send, until
+  // end_creation() or the erasure of `inode`. Requires a memory.
+  void keep_creation(const ChangeReceipt& receipt, KernelInodeId inode, uint32_t thread_id);
+  // Returns null unless `thread_id` has created `inode`, and the receipt is still kept.
+  const ChangeReceipt* find_creation(KernelInodeId inode, uint32_t thread_id);
+  void end_creation(KernelInodeId inode);
+  [[nodiscard]] size_t get_creation_count() const { return creation_indexes_.size(); }
+
   // The result is valid until the next call.
   RecordedInode& get_inode(KernelInodeId inode) {
     if (memory_ != nullptr && inode < memory_->inode_limit) [[likely]] {
@@ -72,6 +81,7 @@ class RecoveryRecord {
   std::map<EntryKey, uint32_t> entry_indexes_;
   SharedSlots<RecordedChange, RecoveryMemory::kChangeCapacity> changes_;
   std::map<uint64_t, uint32_t> inherited_change_indexes_;  // By request identifier.
+  boost::unordered_flat_map<KernelInodeId, uint32_t> creation_indexes_;
 };
 
 }  // namespace rollfs

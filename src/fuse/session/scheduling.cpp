@@ -121,6 +121,10 @@ void KernelSession::release_request(ScheduledRequest& request) {
     table_.get_record().end_change(*change);
     request.receipt = nullptr;
   }
+  if (const fuse_in_header& header = to_pending(request).header;
+      table_.get_record().find_creation(header.nodeid, header.pid) != nullptr) {
+    table_.get_record().end_creation(header.nodeid);
+  }
   requests_.erase(to_pending(request).position);
 }
 
