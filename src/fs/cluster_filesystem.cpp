@@ -267,10 +267,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return resolver_.lookup(parent, name);
   }
 
-  Task<Result<bool>> prepare_creation(InodeId parent, std::string_view name) override {
-    return prefetch_new_name(services_, parent, name);
-  }
-
   Task<Result<InodeId>> identify_inode(RecordNumber number) override {
     budget_.record_operation();
     return inodes_.identify_inode(number);

@@ -64,9 +64,6 @@ struct NewFile {
   // The call may return before its commit. Every other call that could see the file waits for that,
   // so the creator confirms it with get_attributes().
   bool may_defer_commit = false;
-  // It may also return before it has locked the name. get_attributes() fails if another node has
-  // it.
-  bool may_defer_lock = false;
   NameCheck check_name;
   ChangeReceipt* receipt = nullptr;
 };
@@ -303,10 +300,6 @@ class Filesystem {
   // For a file whose inode is damaged, returns a placeholder on which every call fails with
   // kErrorCorrupt. Its name can be unlinked.
   virtual Task<Result<Entry>> lookup(InodeId parent, std::string_view name) = 0;
-  // True if only another node's pending name can be `name`. Starts to acquire the lock of the name.
-  virtual Task<Result<bool>> prepare_creation(InodeId /*parent*/, std::string_view /*name*/) {
-    co_return false;
-  }
   // These three resolve file handles, and fail with ESTALE if the file does not exist. The last two
   // also do if it has no link. Only `directory` must be referenced.
   virtual Task<Result<InodeId>> identify_inode(RecordNumber /*number*/) {

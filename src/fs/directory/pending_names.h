@@ -32,8 +32,6 @@ class PendingNames : private LockHooks {
   void add(PendingName name);
   // Requires the kInode lock of the file in EX, which also outdates the lock value.
   void remove(InodeId parent, uint64_t hash) { remove_name(make_name_key(parent, hash)); }
-  // Runs the rest of an operation that has added a name. stop() waits for it.
-  void continue_in_background(Task<> task) { tasks_.spawn_inline(std::move(task)); }
   // Starts to move a name to its bucket, if it is pending.
   void start_insertion(InodeId parent, uint64_t hash);
 

@@ -29,7 +29,6 @@ struct NewInode {
   LockGuard index_guard;
   LockGuard open_guard;
   LockGuard inode_guard;
-  std::optional<InodeFields> reported_fields;  // The caller has these, and the first reference.
 };
 
 // A subdirectory changes the link count in the index, which needs its lock in EX.
@@ -218,8 +217,7 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
 
 // Returns nothing if the name can no longer be pending.
 Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
-                                                  NewName& vacant, NewFile file,
-                                                  NewInode* reported = nullptr) {
+                                                  NewName& vacant, NewFile file) {
   const InodeId parent = vacant.directory->get_id();
   Inheritance inherited = CO_TRY(co_await inherit_from_parent(services, parent, file));
   QuotaReservation quota = CO_TRY(co_await services.quotas.reserve(inherited.charge));
@@ -230,11 +228,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (vacant.is_pending) {
     CO_TRY(co_await services.pending_names.add_capacity(vacant.name));
   }
-  NewInode own_inode;
-  if (reported == nullptr) {
-    own_inode = CO_TRY(co_await prepare_inode(services, is_directory));
-  }
-  NewInode& prepared = reported != nullptr ? *reported : own_inode;
+  NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
   if (!vacant.is_scratch_file) {
     CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
   }
@@ -245,7 +239,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     co_return std::nullopt;
   }
 
-  InodeFields fields = prepared.reported_fields.value_or(make_fields(services.volume, file));
+  InodeFields fields = make_fields(services.volume, file);
   fields.project_id = inherited.project_id;
   const InodeId id{prepared.record.get_number(), fields.generation};
   record_logged_change(services.volume, file.receipt, id);
@@ -266,9 +260,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   }
   services.scratch.record_creation(id, file, parent, vacant.hash,
                                    insert_name(services, vacant, *inode));
-  if (reported == nullptr) {
-    pass_first_reference(services, id, std::move(prepared.open_guard));
-  }
+  pass_first_reference(services, id, std::move(prepared.open_guard));
   reservation = {};
   const bool defers_commit =
       file.may_defer_commit && S_ISREG(file.mode) && !services.volume.is_writeback;
@@ -283,61 +275,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
                   .is_commit_pending = defers_commit};
 }
 
-// After a failure the record stays free, so the GETATTR that waits for `prepared` gives ESTALE.
-Task<> complete_speculation(const NamespaceServices& services, InodeId parent, std::string name,
-                            NewFile file, NewInode prepared) {
-  while (true) {
-    Result<NewName> locked = co_await lock_new_name(services, parent, name, file);
-    if (!locked || locked->entry != nullptr) {
-      co_return;
-    }
-    const auto entry = co_await create_at_name(services, *locked, file, &prepared);
-    if (!entry || *entry) {
-      co_return;
-    }
-  }
-}
-
-Task<Result<Entry>> create_speculatively(const NamespaceServices& services, InodeId parent,
-                                         std::string_view name, NewFile file) {
-  count_probe("fs.creation_lock_deferred");
-  CO_TRY(co_await inherit_from_parent(services, parent, file));
-  NewInode prepared = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
-  const InodeFields fields = prepared.reported_fields.emplace(make_fields(services.volume, file));
-  const InodeId id{prepared.record.get_number(), fields.generation};
-  pass_first_reference(services, id, std::move(prepared.open_guard));
-  file.check_name = nullptr;
-  file.receipt = nullptr;
-  services.pending_names.continue_in_background(
-      complete_speculation(services, parent, std::string(name), file, std::move(prepared)));
-  co_return Entry{.attributes = {.id = id,
-                                 .mode = fields.mode,
-                                 .link_count = 1,
-                                 .user_id = fields.user_id,
-                                 .group_id = fields.group_id,
-                                 .access_time = fields.access_time,
-                                 .modification_time = fields.modification_time,
-                                 .change_time = fields.change_time},
-                  .was_created = true,
-                  .is_commit_pending = true};
-}
-
 }  // namespace
-
-Task<Result<bool>> prefetch_new_name(const NamespaceServices& services, InodeId parent,
-                                     std::string_view name) {
-  const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  LockedDirectory directory =
-      CO_TRY(co_await services.directories.lock(parent, LockMode::kProtectedRead));
-  if (!directory->get_fields().is_shared || services.pending_names.find(parent, hash, name)) {
-    co_return false;
-  }
-  services.volume.locks.prefetch(make_lock_name(LockType::kName, make_name_key(parent, hash)),
-                                 LockMode::kExclusive);
-  const LockedBucket bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
-      directory, hash, LockMode::kProtectedRead, /*retry_count=*/0));
-  co_return bucket.bucket && bucket->find(hash, name) == nullptr;
-}
 
 Task<Result<LockedInode>> NamespaceServices::lock_listed_inode(InodeId id) const {
   return then(inodes.lock(id, LockMode::kExclusive),
@@ -377,9 +315,6 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
                                 std::string_view name, NewFile file) {
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
-  if (file.may_defer_lock) {
-    co_return co_await create_speculatively(services, parent, name, std::move(file));
-  }
   while (true) {
     NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, file));
     if (locked.entry != nullptr && file.is_exclusive) {

@@ -42,9 +42,6 @@ Task<Result<AccessRules>> read_directory_rules(const NamespaceServices& services
 Result<uint32_t> run_name_check(const NameCheck& check, const AccessRules& directory,
                                 const Inode* inode);
 
-// See Filesystem::prepare_creation().
-Task<Result<bool>> prefetch_new_name(const NamespaceServices& services, InodeId parent,
-                                     std::string_view name);
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
                                 std::string_view name, NewFile file);
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,

@@ -21,7 +21,6 @@ class LockQueueDetector {
     last_thread_id_ = thread_id;
     last_release_time_ = now;
   }
-  [[nodiscard]] bool has_queue() const { return credit_ > 0; }
   // Call once per CREATE. True if another thread will probably wait for its reply.
   bool predict_waiter() { return std::exchange(credit_, std::max(credit_ - 1, 0)) > 0; }
 

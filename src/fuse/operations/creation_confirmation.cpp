@@ -2,10 +2,8 @@
 // in may_open(). Unless the CREATE reply had an attribute timeout, that sends a GETATTR, whose
 // error fails the call. So that GETATTR can wait for the commit. See journal/name-path.md.
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include "base/probe.h"
-#include "fuse/caller/thread_status.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {
@@ -27,19 +25,6 @@ bool Operations::may_defer_commit(const Request& request) {
   return get_lock_queue(request).predict_waiter() && !table_.is_exported() &&
          can_keep_creation(request) && !request.is_resent() &&
          !retries_.is_retrying(request.header.pid) && loop_.get_time() >= deferral_suspension_end_;
-}
-
-Task<Result<Reply>> Operations::lookup_speculatively(Request& request, std::string_view name) {
-  constexpr uint64_t kFlags = O_RDWR | O_CREAT | O_EXCL;
-  const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
-  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(request.header.pid);
-  if (!call || call->number != SYS_openat || (call->arguments[2] & kFlags) != kFlags ||
-      !CO_TRY(co_await filesystem_.prepare_creation(parent, name))) {
-    co_return co_await lookup_name(request, name);
-  }
-  get_lock_queue(request).record_acquisition(request.header.pid, loop_.get_time());
-  speculating_thread_ids_.insert(request.header.pid);
-  co_return make_error(ENOENT);
 }
 
 Task<Result<Reply>> Operations::confirm_creation(Request& request, ChangeReceipt receipt) {

@@ -17,10 +17,6 @@ Task<Result<Reply>> Operations::lookup(Request& request) {
        job.kind == WorkerJobKind::kProbeDirectoryLock)) {
     return lookup_for_job(request, name, job);
   }
-  if (speculates_ && name != ".." && get_lock_queue(request).has_queue() &&
-      loop_.get_time() >= deferral_suspension_end_) {
-    return lookup_speculatively(request, name);
-  }
   return name == ".." ? lookup_parent(request) : lookup_name(request, name);
 }
 

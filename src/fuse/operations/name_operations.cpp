@@ -52,8 +52,6 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   file.is_opened_for_update = (input.flags & O_ACCMODE) == O_RDWR;
   file.may_defer_commit = may_defer_commit(request);
-  file.may_defer_lock =
-      speculating_thread_ids_.erase(request.header.pid) > 0 && file.may_defer_commit;
   NameChecker checker(request.header, table_, file.mode);
   file.check_name = checker.make_check({request.header.nodeid, name});
   const Entry entry = CO_TRY(co_await filesystem_.create(parent, name, std::move(file)));

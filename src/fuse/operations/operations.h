@@ -67,8 +67,6 @@ class Operations {
   [[nodiscard]] bool can_keep_creation(const Request& request) const;
   // True if the GETATTR that follows the CREATE `request` may wait for its commit instead.
   bool may_defer_commit(const Request& request);
-  // Answers the LOOKUP of an exclusive create without the lock of the name.
-  Task<Result<Reply>> lookup_speculatively(Request& request, std::string_view name);
   // Executes that GETATTR. `receipt` is that of the CREATE.
   Task<Result<Reply>> confirm_creation(Request& request, ChangeReceipt receipt);
   LockQueueDetector& get_lock_queue(const Request& request) {
@@ -233,11 +231,6 @@ class Operations {
   AccessTimeUpdater access_times_;
   uint32_t substitute_count_ = 0;
   TimePoint deferral_suspension_end_;
-  // An experiment that shortens the hold of the kernel's directory lock by a round trip. Enable it
-  // only to measure: local observers can see a file that is never created, and a crash can repeat
-  // the creation. See journal/name-path.md.
-  bool speculates_ = std::getenv("ROLLFS_SPECULATIVE_NAMES") != nullptr;  // NOLINT(*-mt-unsafe)
-  std::set<uint32_t> speculating_thread_ids_;
   std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
