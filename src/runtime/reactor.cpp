@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <sys/timerfd.h>
 
 #include <array>
@@ -22,11 +21,6 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxEventsPerPoll = 256;
-
-timespec to_timespec(TimePoint point) {
-  const Duration time = point.time_since_epoch();
-  return {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
-}
 
 class EpollWatch final : public DescriptorWatch {
  public:
@@ -92,21 +86,15 @@ class EpollReactor final : public Reactor {
 
   void enable_polling() override { poll_policy_.emplace(); }
 
-  void set_max_input_delay(Duration delay) override {
-    if (std::exchange(max_input_delay_, delay) != delay) {
-      ::prctl(PR_SET_TIMERSLACK, 1);  // By default, a sleep can end 50 us late.
-    }
-  }
-
   Result<> run(Task<Result<>> task) override {
     std::optional<Result<>> result;
     WaitQueue completed;
     TaskScope scope(loop_);
     scope.spawn(store_result(std::move(task), result, completed));
     while (!result) {
-      wake_time_ = TRY(wait_for_events());
+      const TimePoint now = TRY(wait_for_events());
       ++get_work_counters().loop_iterations;
-      loop_.run_ready(wake_time_);
+      loop_.run_ready(now);
       network_.flush_connections();
     }
     return std::move(*result);
@@ -130,12 +118,6 @@ class EpollReactor final : public Reactor {
       TRY(poll_descriptors(/*may_block=*/false));
       return start_time;
     }
-    if (deadline <= wake_time_ + max_input_delay_) {
-      const timespec time = to_timespec(deadline);
-      ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
-      TRY(poll_descriptors(/*may_block=*/false));
-      return clock_.get_time();
-    }
     const bool should_poll = poll_policy_ && poll_policy_->should_poll();
     const TimePoint sleep_time = start_time + (should_poll ? PollPolicy::kMaxPollDuration : 0s);
     TimePoint now = start_time;
@@ -156,7 +138,8 @@ class EpollReactor final : public Reactor {
   // and cancel a kernel timer for each of them. Each expiry is an edge, so nothing reads the timer.
   void set_timer(TimePoint deadline) {
     if (std::exchange(timer_deadline_, deadline) != deadline) {
-      const itimerspec setting{.it_value = to_timespec(deadline)};
+      const Duration time = deadline.time_since_epoch();
+      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
       CHECK(::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
     }
   }
@@ -193,8 +176,6 @@ class EpollReactor final : public Reactor {
   FileDescriptor timer_;
   std::unique_ptr<DescriptorWatch> timer_watch_;
   TimePoint timer_deadline_;
-  TimePoint wake_time_;
-  Duration max_input_delay_{0};
   std::optional<PollPolicy> poll_policy_;
   SystemClock clock_;
   SecureRandom random_;

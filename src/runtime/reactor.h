@@ -35,9 +35,6 @@ class Reactor {
   virtual Environment get_environment() = 0;
   // Lets run() poll instead of sleeping when PollPolicy says so.
   virtual void enable_polling() = 0;
-  // While a timer expires within `delay` of the last wakeup, no descriptor and no post() ends the
-  // sleep. Call it on the thread of the reactor.
-  virtual void set_max_input_delay(Duration delay) = 0;
   // Notifies only `readable`. A descriptor that is always writable, such as /dev/fuse, would
   // otherwise end a poll for input that has already been read.
   virtual Result<std::unique_ptr<DescriptorWatch>> watch_descriptor(int descriptor) = 0;

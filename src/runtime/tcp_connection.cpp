@@ -4,7 +4,6 @@
 
 #include <array>
 #include <climits>
-#include <cstring>
 
 #include "runtime/socket_address.h"
 
@@ -20,19 +19,6 @@ MutableByteSpan as_mutable_bytes(Le32& value) {
 
 iovec make_io_vector(ByteSpan bytes) {
   return {.iov_base = const_cast<std::byte*>(bytes.data()), .iov_len = bytes.size()};
-}
-
-// The bound limits the effect of a step of the wall clock.
-TimePoint decode_arrival_time(const EventLoop& loop, const msghdr& message) {
-  constexpr Duration kMaxAge = 2ms;
-  const cmsghdr* const header = CMSG_FIRSTHDR(&message);
-  if (header == nullptr) {
-    return loop.get_time();
-  }
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(header), sizeof(time));
-  const Duration age = loop.get_wall_time() - WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
-  return loop.get_time() - std::clamp(age, Duration(0), kMaxAge);
 }
 
 }  // namespace
@@ -58,16 +44,6 @@ FileDescriptor TcpConnection::release_socket() {
 
 Address TcpConnection::get_local_address() const {
   return get_socket_address(socket_.descriptor.get());
-}
-
-void TcpConnection::enable_arrival_times() {
-  const int value = 1;
-  ::setsockopt(socket_.descriptor.get(), SOL_SOCKET, SO_TIMESTAMPNS, &value, sizeof(value));
-  arrival_time_ = loop_.get_time();
-}
-
-TimePoint TcpConnection::get_arrival_time() const {
-  return arrival_time_ ? *arrival_time_ : loop_.get_time();
 }
 
 void TcpConnection::send(BufferList frame) {
@@ -221,17 +197,13 @@ Result<> TcpConnection::read_socket() {
     spare = Buffer::allocate(kReadBufferSize);
   }
   std::array vectors = {make_io_vector(unfilled_frame_), make_io_vector(spare.get_span())};
-  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control;
-  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size(), .msg_control = control.data(), .msg_controllen = control.size()};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   const ssize_t result =
-      unfilled_frame_.empty() && !arrival_time_
+      unfilled_frame_.empty()
           ? ::recv(socket_.descriptor.get(), vectors[1].iov_base, vectors[1].iov_len, 0)
           : ::recvmsg(socket_.descriptor.get(), &message, 0);
   if (result == 0 || (result < 0 && errno != EAGAIN)) {
     return make_error(result == 0 ? ECONNRESET : errno);
-  }
-  if (arrival_time_ && result > 0) {
-    arrival_time_ = decode_arrival_time(loop_, message);
   }
   const size_t read_size = std::max<ssize_t>(result, 0);
   // A short read drains the socket, but does not report an end of stream behind the data.

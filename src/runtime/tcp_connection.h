@@ -39,10 +39,6 @@ class TcpConnection final : public Connection, public ListHook {
   [[nodiscard]] size_t get_queued_size() const override { return queued_size_; }
   [[nodiscard]] Address get_local_address() const override;
 
-  // Makes the kernel record when each packet arrives.
-  void enable_arrival_times();
-  // Returns a time by which the last received frame had arrived: without those records, the present.
-  [[nodiscard]] TimePoint get_arrival_time() const;
   // Writes the queued frames, and leaves the list of unflushed connections.
   void flush_frames();
   // Gives up the socket of a connection that has no queued frame and no unread input.
@@ -83,7 +79,6 @@ class TcpConnection final : public Connection, public ListHook {
   MutableByteSpan unfilled_prefix_;  // The end of `incoming_size_`.
   std::optional<Buffer> incoming_frame_;
   MutableByteSpan unfilled_frame_;  // The end of `incoming_frame_`.
-  std::optional<TimePoint> arrival_time_;  // Of the last packet that was read, if enabled.
 
   boost::container::deque<OutgoingFrame> send_queue_;
   size_t front_sent_size_ = 0;  // Of the first queued frame, including its prefix.

@@ -78,10 +78,6 @@ class DiskTarget {
   Result<> pause_commands(const std::string& label, TimePoint now, Duration duration);
   Result<> set_disk_lost(const std::string& label, bool is_lost);
   Result<> set_error_rate(const std::string& label, uint64_t scaled_error_rate);
-  [[nodiscard]] Duration get_min_latency() const {
-    const std::shared_lock lock(mutex_);
-    return latency_;
-  }
   Result<> set_latency(Duration latency, Duration jitter);
   Result<> set_path_latency(const std::string& label, Duration latency);
   Result<> inject_power_loss(Random& random);

@@ -1,14 +1,8 @@
 #include "tools/disk_server/initiator_session.h"
 
 #include "runtime/combinators.h"
-#include "runtime/tcp_connection.h"
 
 namespace rollfs {
-namespace {
-
-constexpr Duration kMaxInputDelay = 1ms;
-
-}  // namespace
 
 InitiatorSession::InitiatorSession(Environment environment, PostFunction post, DiskTarget& target,
                                    Connection& connection, DiskClientIdentity identity)
@@ -16,14 +10,9 @@ InitiatorSession::InitiatorSession(Environment environment, PostFunction post, D
       post_(std::move(post)),
       target_(target),
       connection_(connection),
-      timed_connection_(identity.lane == DiskLane::kSmall ? dynamic_cast<TcpConnection*>(&connection) : nullptr),
       queue_(std::move(identity),
              [this] { post_([changed = changed_] { changed->notify_all(); }); }),
-      scope_(environment.loop) {
-  if (timed_connection_ != nullptr) {
-    timed_connection_->enable_arrival_times();
-  }
-}
+      scope_(environment.loop) {}
 
 Task<Result<>> InitiatorSession::run() {
   scope_.spawn(store_result(receive_requests(), receive_result_, *changed_));
@@ -58,14 +47,8 @@ Result<> InitiatorSession::accept_request(const Buffer& frame) {
   }
   DiskRequest request = TRY(decode_disk_request(frame));
   const DiskRequestHeader header = request.header;
-  // The latency of a small command counts from its arrival in the kernel. So the next ones need not
-  // wake this thread before it executes this one.
-  if (timed_connection_ != nullptr) {
-    environment_.reactor->set_max_input_delay(std::min(target_.get_min_latency(), kMaxInputDelay));
-  }
-  const TimePoint arrival_time = timed_connection_ != nullptr ? timed_connection_->get_arrival_time() : environment_.loop.get_time();
   const Result<> queued = target_.enqueue_command(
-      queue_, std::move(request), arrival_time, environment_.random);
+      queue_, std::move(request), environment_.loop.get_time(), environment_.random);
   if (!queued) {
     connection_.send(encode_disk_response(header.request_id, Failure(queued.error())));
     return {};

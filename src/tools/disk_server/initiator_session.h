@@ -9,8 +9,6 @@
 
 namespace rollfs {
 
-class TcpConnection;
-
 // Runs a function on the thread of one event loop. Any thread may call it.
 using PostFunction = std::function<void(std::function<void()>)>;
 
@@ -39,7 +37,6 @@ class InitiatorSession {
   PostFunction post_;
   DiskTarget& target_;
   Connection& connection_;
-  TcpConnection* timed_connection_ = nullptr;  // `connection_`, if it records arrival times.
   // Shared with the notifications that other threads post, which can outlive the session.
   std::shared_ptr<WaitQueue> changed_ = std::make_shared<WaitQueue>();
   CommandQueue queue_;
