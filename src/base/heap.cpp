@@ -19,6 +19,9 @@ constexpr size_t kHugePageSize = 2 * kMiB;
 // Stays below the size at which the allocator would return the memory.
 constexpr size_t kMaxReservedSize = kTrimThreshold - (2 * kTopPadding);
 
+// The part of the heap that has been advised.
+constinit MutableByteSpan huge_page_heap;
+
 // Applies to the whole huge pages within `memory`.
 void advise_huge_pages(MutableByteSpan memory) {
   void* start = memory.data();
@@ -44,7 +47,19 @@ void enable_heap_huge_pages() {
   void* volatile growth = ::operator new(kTopPadding);
   ::mallopt(M_TOP_PAD, kTopPadding);
   ::operator delete(growth);
-  advise_huge_pages({start, static_cast<std::byte*>(::sbrk(0))});
+  huge_page_heap = {start, static_cast<std::byte*>(::sbrk(0))};
+  advise_huge_pages(huge_page_heap);
+}
+
+void extend_heap_huge_pages(size_t cached_size) {
+  if (huge_page_heap.data() == nullptr) {
+    return;
+  }
+  const MutableByteSpan heap(huge_page_heap.data(), std::max(huge_page_heap.data(), static_cast<std::byte*>(::sbrk(0))));
+  if (heap.size() != huge_page_heap.size() && heap.size() <= kMaxReservedSize + cached_size) {
+    huge_page_heap = heap;
+    advise_huge_pages(heap);
+  }
 }
 
 void trim_heap() { ::malloc_trim(0); }

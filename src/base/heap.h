@@ -13,6 +13,9 @@ void retain_freed_memory();
 // daemon that wakes has a cold TLB, and these save it a page walk for most objects that it touches.
 // Call retain_freed_memory() first.
 void enable_heap_huge_pages();
+// Extends that part by `cached_size`, since objects are allocated among the cached data. Call it as
+// the heap grows. It has no effect without enable_heap_huge_pages().
+void extend_heap_huge_pages(size_t cached_size);
 
 // Returns the free pages of the heap to the kernel.
 void trim_heap();

@@ -1,5 +1,6 @@
 #include "fs/policy/cache_budget.h"
 
+#include "base/heap.h"
 #include "fs/policy/hint.h"
 
 namespace rollfs {
@@ -53,6 +54,7 @@ void CacheBudget::update_limits() {
   caches_.inodes.get_node_cache().set_capacity(cache_size_ / 8);
   const uint64_t max_share = cache_size_ / 2;
   const uint64_t metadata_size = get_metadata_size();
+  extend_heap_huge_pages(metadata_size + caches_.data.get_size());
   metadata_share_ = std::clamp(metadata_size, metadata_share_, max_share);
   const uint64_t data_share = std::min(caches_.data.get_size() + (cache_size_ / 5), max_share);
   // Data keeps its share while the eviction of metadata lags, but grows only into free memory.
