@@ -74,6 +74,8 @@ TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {
   EXPECT_FALSE(is_cached(10ms, kStart - 10s));
   EXPECT_FALSE(is_cached(1ms, kStart - 9s));
   EXPECT_FALSE(is_cached(1ms, kStart - 19s, {.revocation_count = 1}));
+  EXPECT_TRUE(is_cached(10ms, kStart - 60s));
+  EXPECT_FALSE(is_cached(10ms, kStart - 110s, {.revocation_count = 1}));
 }
 
 class EntryCacheTest : public MountedSession {

@@ -19,6 +19,8 @@ constexpr Duration kLookupWindow = 1s;
 // The directory must also be unchanged for this long, which each revocation doubles.
 constexpr Duration kMinStableDuration = 10s;
 constexpr uint32_t kMaxDoublingCount = 8;
+// After this multiple of that time, a revocation is so unlikely that every lookup is cached.
+constexpr int kLongStableFactor = 6;
 
 constexpr Duration kSubdirectorySuspension = 500ms;
 constexpr Duration kListingDuration = 1s;
@@ -50,8 +52,12 @@ void EntryCachePolicy::record_new_file_revocation(TimePoint now) {
 
 Duration EntryCachePolicy::choose_lookup_duration(DirectoryUsage& parent, TimePoint start_time,
                                                   TimePoint stable_since) {
-  if (start_time - stable_since < kMinStableDuration * (1U << parent.revocation_count)) {
+  const Duration min_duration = kMinStableDuration * (1U << parent.revocation_count);
+  if (start_time - stable_since < min_duration) {
     return 0s;
+  }
+  if (start_time - stable_since >= kLongStableFactor * min_duration) {
+    return Duration::max();
   }
   if (start_time - parent.window_start > kLookupWindow) {
     parent.window_start = start_time;
