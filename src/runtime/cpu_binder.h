@@ -22,9 +22,9 @@ class CpuBinding {
   CpuBinding& operator=(const CpuBinding&) = delete;
   ~CpuBinding() { set_bound(false); }
 
-  // Each call also unbinds the threads that have inherited the binding. An affinity that was set
-  // from outside in the meantime is kept.
-  void set_bound(bool is_bound);
+  // With `avoids_preemption`, the bound thread also has SCHED_BATCH. Each call resets the threads
+  // and children that have inherited either. Settings that were made from outside are kept.
+  void set_bound(bool is_bound, bool avoids_preemption = false);
 
  private:
   struct Masks {
@@ -37,6 +37,7 @@ class CpuBinding {
   pid_t thread_id_;
   CpuIndexChooser choose_index_;
   std::optional<Masks> masks_;  // While the thread is bound.
+  bool has_batch_policy_ = false;
 };
 
 // Returns a thread that manages the binding of the calling one, and ends it when it is stopped.

@@ -1,6 +1,8 @@
 #include "runtime/cpu_binder.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <latch>
@@ -64,6 +66,28 @@ TEST(CpuBindingPolicyTest, BacksOffOnlyAfterStarvationOfABoundThread) {
   EXPECT_FALSE(policy.should_bind());
 }
 
+TEST(CpuBindingPolicyTest, AvoidsPreemptionOnlyBesideTasksThatBlockSoon) {
+  SchedulingSample sample{.run_time = 50ms, .run_delay = 60ms, .run_count = 1000};
+  CpuBindingPolicy policy;
+  record_samples(policy, sample, 5s);
+  EXPECT_FALSE(policy.should_avoid_preemption());
+  sample.has_mostly_system_time = true;
+  record_samples(policy, sample, 1s);
+  EXPECT_TRUE(policy.should_avoid_preemption());
+
+  sample.run_count = 50;
+  policy.record_sample(sample);
+  sample.run_count = 1000;
+  record_samples(policy, sample, 29s);
+  EXPECT_FALSE(policy.should_avoid_preemption());
+  record_samples(policy, sample, 1s);
+  EXPECT_TRUE(policy.should_avoid_preemption());
+
+  sample.has_mostly_system_time = false;
+  policy.record_sample(sample);
+  EXPECT_FALSE(policy.should_avoid_preemption());
+}
+
 cpu_set_t get_affinity() {
   cpu_set_t cpus{};
   EXPECT_EQ(::sched_getaffinity(0, sizeof(cpus), &cpus), 0);
@@ -125,6 +149,31 @@ TEST_F(CpuBindingTest, UnbindsThreadsThatInheritedTheBinding) {
   binding.set_bound(true);
   updated.count_down();
   EXPECT_EQ(count_allowed_cpus(), 1);
+}
+
+TEST_F(CpuBindingTest, ResetsAChildThatInheritedTheBindingAndThePolicy) {
+  if (::sched_getscheduler(0) != SCHED_OTHER || ::access(fmt::format("/proc/self/task/{}/children", ::gettid()).c_str(), R_OK) != 0) {
+    GTEST_SKIP() << "requires the default policy, and the list of children in /proc";
+  }
+  CpuBinding binding = make_binding(0);
+  binding.set_bound(true, /*avoids_preemption=*/true);
+  const pid_t child = ::fork();
+  ASSERT_GE(child, 0);
+  if (child == 0) {
+    ::_exit(::pause());
+  }
+  EXPECT_EQ(::sched_getscheduler(child), SCHED_BATCH);
+  binding.set_bound(true, /*avoids_preemption=*/true);
+  cpu_set_t cpus{};
+  EXPECT_EQ(::sched_getaffinity(child, sizeof(cpus), &cpus), 0);
+  EXPECT_TRUE(CPU_EQUAL(&cpus, &original_));
+  EXPECT_EQ(::sched_getscheduler(child), SCHED_OTHER);
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+
+  EXPECT_EQ(::sched_getscheduler(0), SCHED_BATCH);
+  binding.set_bound(true);
+  EXPECT_EQ(::sched_getscheduler(0), SCHED_OTHER);
 }
 
 TEST_F(CpuBindingTest, KeepsAnAffinityThatWasSetFromOutside) {

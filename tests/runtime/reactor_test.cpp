@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/combinators.h"
+#include "runtime/tcp_connection.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
