@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/copy_bytes.h"
 #include "base/scope_exit.h"
 #include "base/units.h"
 #include "disk/aio_context.h"
@@ -152,7 +153,7 @@ Buffer make_aligned_buffer(const BufferList& data, size_t size, size_t alignment
   Buffer buffer = Buffer::allocate_aligned(size, alignment);
   std::byte* output = buffer.get_mutable_span().data();
   for (const Buffer& part : data) {
-    output = std::ranges::copy(part.get_span(), output).out;
+    output = copy_bytes(part.get_span(), output);
   }
   return buffer;
 }

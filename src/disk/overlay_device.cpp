@@ -1,5 +1,6 @@
 #include "disk/overlay_device.h"
 
+#include "base/copy_bytes.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -35,8 +36,7 @@ Task<Result<Buffer>> OverlayDevice::read(uint64_t offset, size_t size) {
   }
   Buffer merged = Buffer::copy_from(stored.get_span());
   for (auto sector = first; sector != last; ++sector) {
-    std::ranges::copy(sector->second,
-                      merged.get_mutable_span().subspan(sector->first - offset).begin());
+    copy_bytes(sector->second, merged.get_mutable_span().subspan(sector->first - offset).begin());
   }
   co_return merged;
 }

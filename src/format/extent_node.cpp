@@ -1,5 +1,7 @@
 #include "format/extent_node.h"
 
+#include "base/copy_bytes.h"
+
 namespace rollfs {
 namespace {
 
@@ -117,7 +119,7 @@ void append_extent_node(Bytes& output, const ExtentNode& node) {
   output.reserve(offset + size);
   output.resize(offset + size);
   auto write_packed = [position = &output[offset]](const Packed auto& value) mutable {
-    position = std::ranges::copy(as_bytes(value), position).out;
+    position = copy_bytes(as_bytes(value), position);
   };
   write_packed(DiskNodeHeader{node.level, static_cast<uint16_t>(node.extents.size())});
   for (const Extent& extent : node.extents) {

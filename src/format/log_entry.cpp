@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/copy_bytes.h"
 
 namespace rollfs {
 namespace {
@@ -279,7 +280,7 @@ Bytes encode_unpadded_log_entry(const LogEntry& entry, const Superblock& superbl
                          .block_checksum_count = static_cast<uint32_t>(entry.blocks.size())};
   header.checksum = compute_checksum(ByteSpan(bytes).subspan(sizeof(header)),
                                      compute_checksum(as_bytes(header).subspan(sizeof(Le32))));
-  std::ranges::copy(as_bytes(header), bytes.begin());
+  copy_bytes(as_bytes(header), bytes.begin());
   return bytes;
 }
 

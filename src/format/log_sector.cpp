@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/copy_bytes.h"
 
 namespace rollfs {
 namespace {
@@ -35,9 +36,9 @@ void encode_log_sector(const LogSector& sector, const Superblock& superblock, Sl
                                    .position = sector.position,
                                    .entry_distance = get_distance(sector.entry_position),
                                    .tail_distance = get_distance(sector.tail_position)};
-  std::ranges::copy(sector.payload, std::ranges::copy(as_bytes(header), output.begin()).out);
+  copy_bytes(sector.payload, copy_bytes(as_bytes(header), output.begin()));
   const Le32 checksum = compute_sector_checksum(output, superblock, slot);
-  std::ranges::copy(as_bytes(checksum), output.begin());
+  copy_bytes(as_bytes(checksum), output.begin());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/copy_bytes.h"
 
 namespace rollfs {
 namespace {
@@ -28,10 +29,10 @@ void encode_metadata(const Metadata& metadata, VolumeId volume_id, uint64_t offs
                           .volume_id = volume_id,
                           .offset = offset,
                           .version = metadata.version};
-  const auto payload_start = std::ranges::copy(as_bytes(envelope), output.begin()).out;
-  std::fill(std::ranges::copy(metadata.payload, payload_start).out, output.end(), std::byte{0});
+  const auto payload_start = copy_bytes(as_bytes(envelope), output.begin());
+  std::fill(copy_bytes(metadata.payload, payload_start), output.end(), std::byte{0});
   const Le32 checksum = compute_checksum(output.subspan(sizeof(Le32)));
-  std::ranges::copy(as_bytes(checksum), output.begin());
+  copy_bytes(as_bytes(checksum), output.begin());
 }
 
 uint64_t peek_home_offset(ByteSpan input) { return ByteReader(input).read<Envelope>().offset; }

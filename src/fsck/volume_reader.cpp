@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
+
 namespace rollfs {
 
 void VolumeReader::add_updates(std::vector<SectorUpdate> updates) {
@@ -28,8 +30,8 @@ Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
   if (const auto sector = rebuilt_sectors_.lower_bound(offset);
       sector != rebuilt_sectors_.end() && sector->first < offset + kBlockSize) {
     buffer = Buffer::copy_from(buffer.get_span());
-    std::ranges::copy(sector->second.get_span(),
-                      buffer.get_mutable_span().subspan(sector->first - offset).begin());
+    copy_bytes(sector->second.get_span(),
+               buffer.get_mutable_span().subspan(sector->first - offset).begin());
   }
   Metadata metadata = CO_TRY(decode(buffer.get_span(), pointer.block * kBlockSize));
   CO_TRY(verify_block(buffer.get_span(), pointer, superblock_));

@@ -1,5 +1,6 @@
 #include "rpc/batch_log.h"
 
+#include "base/copy_bytes.h"
 #include "rpc/byte_queue.h"
 
 namespace rollfs {
@@ -29,7 +30,7 @@ ByteSpan BatchLog::seal_batch(const BatchHeader& header) {
   open_batch();
   const size_t offset = std::exchange(sealed_end_, bytes_.size());
   const RecordHeader record{static_cast<uint32_t>(sealed_end_ - offset - sizeof(Le32)), header};
-  std::ranges::copy(as_bytes(record), &bytes_[offset]);
+  copy_bytes(as_bytes(record), &bytes_[offset]);
   ++batch_count_;
   return get_batch(offset);
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/buffer.h"
+#include "base/copy_bytes.h"
 #include "base/node_id.h"
 #include "base/result.h"
 #include "rpc/transport.h"
@@ -91,8 +92,8 @@ inline constexpr size_t kMaxPeerFrameSize =
 template <Packed T>
 Buffer encode_peer_frame(const T& header, ByteSpan payload = {}) {
   Buffer frame = Buffer::allocate(sizeof(T) + payload.size());
-  const auto output = std::ranges::copy(as_bytes(header), frame.get_mutable_span().begin()).out;
-  std::ranges::copy(payload, output);
+  const auto output = copy_bytes(as_bytes(header), frame.get_mutable_span().begin());
+  copy_bytes(payload, output);
   return frame;
 }
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <climits>
 
+#include "base/copy_bytes.h"
 #include "runtime/socket_address.h"
 
 namespace rollfs {
@@ -61,7 +62,7 @@ void TcpConnection::send_copy(ByteSpan frame) {
   if (queued_size_ == 0 && frame.size() <= kMaxDirectFrameSize) {
     std::array<std::byte, sizeof(Le32) + kMaxDirectFrameSize> output;
     const Le32 prefix = static_cast<uint32_t>(frame.size());
-    std::ranges::copy(frame, std::ranges::copy(as_bytes(prefix), output.begin()).out);
+    copy_bytes(frame, copy_bytes(as_bytes(prefix), output.begin()));
     const size_t size = sizeof(prefix) + frame.size();
     // write_frames() handles a failure.
     sent_size =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "wal/metadata_device.h"
 
@@ -84,7 +85,7 @@ Result<std::vector<DiskWrite>> restore_entries(MutableByteSpan ring, const LogHe
         break;
       }
       const Buffer entry = Buffer::copy_from(copy.first(size));
-      std::ranges::copy(entry.get_span(), ring.subspan(position).begin());
+      copy_bytes(entry.get_span(), ring.subspan(position).begin());
       add_plain_ring_writes(writes, log, header.tail_position + position, entry);
     }
     position += size;

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/copy_bytes.h"
 #include "dlm/lock_types.h"
 
 namespace rollfs {
@@ -44,7 +45,7 @@ inline LockValue encode_bucket_value(const BucketValue& value) {
       layout, static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
       value.bucket_epoch, value.version};
   std::array<std::byte, LockValue::kShortSize> output{};
-  std::ranges::copy(entries, std::ranges::copy(as_bytes(encoded), output.begin()).out);
+  copy_bytes(entries, copy_bytes(as_bytes(encoded), output.begin()));
   return LockValue(output);
 }
 

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <ranges>
 
+#include "base/copy_bytes.h"
+
 namespace rollfs {
 namespace {
 
@@ -63,7 +65,7 @@ void ScratchJournal::add_blocks(InodeId id, uint64_t first_block, ByteSpan data)
     store_in_order(entry.sequence, header_->published_sequence + 1);
     entry.id = id;
     entry.block = block;
-    std::ranges::copy(data.first(kBlockSize), entry.data.begin());
+    copy_bytes(data.first(kBlockSize), entry.data.begin());
   }
 }
 
@@ -131,8 +133,8 @@ Buffer ScratchJournal::copy_run(const FileBlocks& file, uint64_t first_block,
   }
   Buffer run = Buffer::allocate(count * kBlockSize);
   for (uint64_t index = 0; index < count; ++index) {
-    std::ranges::copy(entries_[file.at(first_block + index)].data,
-                      run.get_mutable_span().subspan(index * kBlockSize).begin());
+    copy_bytes(entries_[file.at(first_block + index)].data,
+               run.get_mutable_span().subspan(index * kBlockSize).begin());
   }
   return run;
 }

@@ -1,6 +1,7 @@
 // The part of PageWatcher that finds the changes of dropped pages and writes them to the file.
 #include <unistd.h>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "fuse/mapping/page_watcher.h"
 #include "runtime/combinators.h"
@@ -46,7 +47,7 @@ std::vector<PageWatcher::Change> PageWatcher::find_changes(KernelInodeId inode,
     }
     for (const FileRange& range : page.ignored_ranges) {
       const size_t start = range.begin - page.offset;
-      std::ranges::copy(old_content.subspan(start, range.end - range.begin), &content[start]);
+      copy_bytes(old_content.subspan(start, range.end - range.begin), &content[start]);
     }
     if (as_text(content) == as_text(old_content)) {
       continue;

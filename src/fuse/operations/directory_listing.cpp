@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <linux/fuse.h>
 
+#include "base/copy_bytes.h"
+
 namespace rollfs {
 namespace {
 
@@ -56,7 +58,7 @@ Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size
                              .type = IFTODT(entry.file_type)};
     const MutableByteSpan output = buffer.get_mutable_span().subspan(size, entry_size);
     std::memcpy(output.data(), &header, FUSE_NAME_OFFSET);
-    std::ranges::copy(as_bytes(entry.name), output.subspan(FUSE_NAME_OFFSET).begin());
+    copy_bytes(as_bytes(entry.name), output.subspan(FUSE_NAME_OFFSET).begin());
     size += entry_size;
   }
   return buffer.slice(0, size);

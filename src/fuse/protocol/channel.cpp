@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 
+#include "base/copy_bytes.h"
 #include "base/log.h"
 #include "base/work_counters.h"
 
@@ -41,7 +42,7 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   Buffer result = Buffer::allocate(get_total_size(buffers));
   auto output = result.get_mutable_span().begin();
   for (const Buffer& buffer : buffers) {
-    output = std::ranges::copy(buffer.get_span(), output).out;
+    output = copy_bytes(buffer.get_span(), output);
   }
   return result;
 }
@@ -152,8 +153,7 @@ Result<> FuseChannel::write_message(fuse_out_header header, ByteSpan body,
   // The kernel pins the pages of each part separately, so a small body joins the header.
   std::array<std::byte, sizeof(header) + kMaxJoinedBodySize> head;
   const size_t joined_size = body.size() <= kMaxJoinedBodySize ? body.size() : 0;
-  std::ranges::copy(body.first(joined_size),
-                    std::ranges::copy(as_message(header), head.begin()).out);
+  copy_bytes(body.first(joined_size), copy_bytes(as_message(header), head.begin()));
   boost::container::small_vector<iovec, 32> parts = {
       make_iovec(std::span(head).first(sizeof(header) + joined_size))};
   if (joined_size < body.size()) {

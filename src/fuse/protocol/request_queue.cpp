@@ -1,5 +1,6 @@
 #include "fuse/protocol/request_queue.h"
 
+#include "base/copy_bytes.h"
 #include "fs/filesystem.h"
 
 namespace rollfs {
@@ -44,7 +45,7 @@ Result<RequestQueue::Iterator> RequestQueue::read_request(FuseChannel channel) {
   request->position = request;
   request->state = RequestState::kWaiting;
   if (request->arguments.size() <= request->inline_storage.size()) {
-    std::ranges::copy(request->arguments, request->inline_storage.begin());
+    copy_bytes(request->arguments, request->inline_storage.begin());
     request->arguments = std::span(request->inline_storage).first(request->arguments.size());
   } else if (size < kBufferSize / 2 && memory_size_ >= kMaxSpareBufferCount * kBufferSize) {
     // Otherwise many small writes would each occupy a whole buffer.
@@ -68,7 +69,7 @@ void RequestQueue::set_memory_size(PendingRequest& request, size_t size) {
 
 void RequestQueue::discard_write_data(PendingRequest& request) {
   const auto input = request.get_argument<fuse_write_in>();
-  std::ranges::copy(as_message(input), request.inline_storage.begin());
+  copy_bytes(as_message(input), request.inline_storage.begin());
   request.arguments = std::span(request.inline_storage).first(sizeof(input));
   release_memory(request);
 }

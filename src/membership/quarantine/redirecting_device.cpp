@@ -1,5 +1,6 @@
 #include "membership/quarantine/redirecting_device.h"
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "runtime/combinators.h"
@@ -110,7 +111,7 @@ Task<Result<Buffer>> RedirectingDevice::read_parts(DiskRange range) {
 
 Task<Result<>> RedirectingDevice::read_into(uint64_t location, MutableByteSpan output) {
   const Buffer data = CO_TRY(co_await disk_.read(location, output.size()));
-  std::ranges::copy(data.get_span(), output.begin());
+  copy_bytes(data.get_span(), output.begin());
   co_return {};
 }
 
