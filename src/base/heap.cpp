@@ -55,7 +55,8 @@ void extend_heap_huge_pages(size_t cached_size) {
   if (huge_page_heap.data() == nullptr) {
     return;
   }
-  const MutableByteSpan heap(huge_page_heap.data(), std::max(huge_page_heap.data(), static_cast<std::byte*>(::sbrk(0))));
+  const MutableByteSpan heap(huge_page_heap.data(),
+                             std::max(huge_page_heap.data(), static_cast<std::byte*>(::sbrk(0))));
   if (heap.size() != huge_page_heap.size() && heap.size() <= kMaxReservedSize + cached_size) {
     huge_page_heap = heap;
     advise_huge_pages(heap);

@@ -36,7 +36,8 @@ std::vector<pid_t> list_threads(pid_t parent_id) {
 // Keeps the nice value.
 bool replace_policy(pid_t thread_id, int expected, int replacement) {
   const sched_param parameters{};
-  return ::sched_getscheduler(thread_id) == expected && ::sched_setscheduler(thread_id, replacement, &parameters) == 0;
+  return ::sched_getscheduler(thread_id) == expected &&
+         ::sched_setscheduler(thread_id, replacement, &parameters) == 0;
 }
 
 void replace_affinity(pid_t thread_id, const cpu_set_t& expected, const cpu_set_t& replacement) {
@@ -80,12 +81,15 @@ void manage_binding(const std::stop_token& stop_token, pid_t thread_id,
                            [&] { return stop_token.stop_requested(); })) {
     const SchedulingSample totals = read_scheduling_totals(thread_id);
     // /proc/stat is too expensive for the many idle daemons of a local cluster.
-    const std::optional<int64_t> previous_excess = std::exchange(excess_system_time, policy.should_bind() ? std::optional(read_excess_system_time()) : std::nullopt);
-    policy.record_sample({.run_time = totals.run_time - previous.run_time,
-                          .run_delay = totals.run_delay - previous.run_delay,
-                          .run_count = totals.run_count - previous.run_count,
-                          .has_spare_cpu = has_spare_cpu(),
-                          .has_mostly_system_time = previous_excess && excess_system_time > previous_excess});
+    const std::optional<int64_t> previous_excess = std::exchange(
+        excess_system_time,
+        policy.should_bind() ? std::optional(read_excess_system_time()) : std::nullopt);
+    policy.record_sample(
+        {.run_time = totals.run_time - previous.run_time,
+         .run_delay = totals.run_delay - previous.run_delay,
+         .run_count = totals.run_count - previous.run_count,
+         .has_spare_cpu = has_spare_cpu(),
+         .has_mostly_system_time = previous_excess && excess_system_time > previous_excess});
     binding.set_bound(policy.should_bind(), policy.should_avoid_preemption());
     previous = totals;
   }

@@ -18,12 +18,14 @@ constexpr Duration kPreemptionTimeAfterComputation = 1s;
 }  // namespace
 
 void CpuBindingPolicy::update_preemption(const SchedulingSample& sample) {
-  const bool has_waited_long = should_avoid_preemption() && sample.run_delay > sample.run_count * kMaxDelayWithoutPreemption;
+  const bool has_waited_long =
+      should_avoid_preemption() && sample.run_delay > sample.run_count * kMaxDelayWithoutPreemption;
   remaining_preemption_time_ -= std::min(remaining_preemption_time_, kSampleInterval);
   if (has_waited_long) {
     remaining_preemption_time_ = kBackoffTime;
   } else if (!sample.has_mostly_system_time) {
-    remaining_preemption_time_ = std::max(remaining_preemption_time_, kPreemptionTimeAfterComputation);
+    remaining_preemption_time_ =
+        std::max(remaining_preemption_time_, kPreemptionTimeAfterComputation);
   }
 }
 

@@ -152,7 +152,8 @@ TEST_F(CpuBindingTest, UnbindsThreadsThatInheritedTheBinding) {
 }
 
 TEST_F(CpuBindingTest, ResetsAChildThatInheritedTheBindingAndThePolicy) {
-  if (::sched_getscheduler(0) != SCHED_OTHER || ::access(fmt::format("/proc/self/task/{}/children", ::gettid()).c_str(), R_OK) != 0) {
+  if (::sched_getscheduler(0) != SCHED_OTHER ||
+      ::access(fmt::format("/proc/self/task/{}/children", ::gettid()).c_str(), R_OK) != 0) {
     GTEST_SKIP() << "requires the default policy, and the list of children in /proc";
   }
   CpuBinding binding = make_binding(0);

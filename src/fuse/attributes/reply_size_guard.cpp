@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/probe.h"
+#include "fuse/mapping/renamed_names.h"
 #include "fuse/protocol/reply_body.h"
 
 namespace rollfs {
@@ -118,21 +119,42 @@ bool ReplySizeGuard::blocks_size_change(const Request& request) {
                         (sizes_.get_state(inode).is_unstable() && pages_.has_pending_read(inode)));
 }
 
+// An UNLINK or RENAME also holds the locks of its files. Those matter only after an inflation.
+std::array<KernelInodeId, 2> ReplySizeGuard::list_locked_inodes(const Request& request) const {
+  if (const KernelInodeId inode = find_locked_inode(request);
+      inode != 0 || inflated_inodes_.empty()) {
+    return {inode};
+  }
+  if (request.unlinked_inodes[0] != 0 || request.unlinked_inodes[1] != 0) {
+    return request.unlinked_inodes;
+  }
+  if (request.header.opcode == FUSE_UNLINK) {
+    return {
+        table_.find_name({request.header.nodeid, ArgumentReader(request.arguments).read_string()})};
+  }
+  std::array<KernelInodeId, 2> inodes{};
+  std::ranges::transform(list_renamed_names(request, /*includes_replaced_name=*/true),
+                         inodes.begin(), [this](NameView name) { return table_.find_name(name); });
+  return inodes;
+}
+
 // The next holder of the lock can be an append. See SizeInflater.
-bool ReplySizeGuard::would_expose_inflation(const Request& request) {
-  const KernelInodeId inode = find_locked_inode(request);
-  return inode != 0 && sizes_.get_state(inode).is_inflated() &&
-         !sizes_.get_state(inode).is_unstable();
+bool ReplySizeGuard::would_expose_inflation(KernelInodeId locked_inode) {
+  return locked_inode != 0 && sizes_.get_state(locked_inode).is_inflated() &&
+         !sizes_.get_state(locked_inode).is_unstable();
 }
 
 Task<> ReplySizeGuard::remove_inflation(const Request& request) {
-  if (would_expose_inflation(request)) {
-    std::ignore = co_await lower_under_lock(find_locked_inode(request));
+  for (const KernelInodeId inode : list_locked_inodes(request)) {
+    if (would_expose_inflation(inode)) {
+      std::ignore = co_await lower_under_lock(inode);
+    }
   }
 }
 
 bool ReplySizeGuard::needs_preparation(const Request& request, const Result<Reply>& reply) {
-  if (would_expose_inflation(request)) {
+  if (const auto [first, second] = list_locked_inodes(request);
+      would_expose_inflation(first) || would_expose_inflation(second)) {
     return true;
   }
   switch (reply ? classify_reply(request, *reply) : SizeUse::kNone) {

@@ -55,7 +55,8 @@ class ReplySizeGuard {
   Task<bool> wait_for_creation(KernelInodeId inode, uint64_t size);
   Task<Result<>> lower_under_lock(KernelInodeId inode);
   Task<Result<Attributes>> read_attributes(KernelInodeId inode);
-  [[nodiscard]] bool would_expose_inflation(const Request& request);
+  [[nodiscard]] std::array<KernelInodeId, 2> list_locked_inodes(const Request& request) const;
+  [[nodiscard]] bool would_expose_inflation(KernelInodeId locked_inode);
 
   [[nodiscard]] bool ends_below_cached_size(const Request& request, const Reply& reply);
   Task<Result<>> wait_for_smaller_size(KernelInodeId inode, uint64_t end);

@@ -1,5 +1,6 @@
 #include "fuse/attributes/size_updater.h"
 
+#include <linux/falloc.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -111,8 +112,10 @@ void SizeUpdater::begin_request(const Request& request) {
     history.thread_id = thread_id;
     history.is_truncation = request.is_truncation();
     history.is_copy = opcode == FUSE_COPY_FILE_RANGE;
-    const auto kind =
-        history.is_truncation || history.is_copy || opcode == FUSE_FALLOCATE ? kUnstable : kOther;
+    const bool may_extend =
+        opcode == FUSE_FALLOCATE &&
+        (request.get_argument<fuse_fallocate_in>().mode & FALLOC_FL_KEEP_SIZE) == 0;
+    const auto kind = history.is_truncation || history.is_copy || may_extend ? kUnstable : kOther;
     file.size.begin_locked_request(opcode == FUSE_WRITE ? kWrite : kind);
   } else if (opcode != FUSE_READ && thread_id != 0 && thread_id == history.thread_id &&
              !file.size.is_locked()) {

@@ -4,7 +4,7 @@
 
 namespace rollfs {
 
-std::vector<NameView> list_renamed_names(const Request& request) {
+std::vector<NameView> list_renamed_names(const Request& request, bool includes_replaced_name) {
   if (request.header.opcode != FUSE_RENAME && request.header.opcode != FUSE_RENAME2) {
     return {};
   }
@@ -14,7 +14,7 @@ std::vector<NameView> list_renamed_names(const Request& request) {
           ? arguments.read<fuse_rename2_in>()
           : fuse_rename2_in{.newdir = arguments.read<fuse_rename_in>().newdir};
   std::vector<NameView> names{{request.header.nodeid, arguments.read_string()}};
-  if ((input.flags & RENAME_EXCHANGE) != 0) {
+  if (includes_replaced_name || (input.flags & RENAME_EXCHANGE) != 0) {
     names.push_back({input.newdir, arguments.read_string()});
   }
   return names;
