@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
+
 namespace rollfs {
 
 Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_t size) {
@@ -17,7 +19,7 @@ Task<Result<Buffer>> read_or_zero_fill(BlockDevice& disk, uint64_t offset, size_
   const Buffer second =
       CO_TRY(co_await read_or_zero_fill(disk, offset + first_size, size - first_size));
   Buffer joined = Buffer::copy_from(first.get_span(), size);
-  std::ranges::copy(second.get_span(), joined.get_mutable_span().subspan(first_size).begin());
+  copy_bytes(second.get_span(), joined.get_mutable_span().subspan(first_size).begin());
   co_return joined;
 }
 

@@ -12,6 +12,7 @@
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
+#include "base/copy_bytes.h"
 
 namespace rollfs {
 namespace {
@@ -284,7 +285,7 @@ Task<Result<>> FileData::copy_block(Inode& inode, uint64_t block, MutableByteSpa
     co_return {};
   }
   const BufferList buffers = CO_TRY(co_await read_blocks(inode, block, block + 1));
-  std::ranges::copy(buffers.front().get_span(), output.begin());
+  copy_bytes(buffers.front().get_span(), output.begin());
   co_return {};
 }
 
@@ -301,7 +302,7 @@ Task<Result<Buffer>> FileData::extend_to_blocks(Inode& inode, uint64_t offset, B
   if ((offset + data.size()) % kBlockSize != 0 && (block_count > 1 || !has_partial_head)) {
     CO_TRY(co_await copy_block(inode, first_block + block_count - 1, output.last(kBlockSize)));
   }
-  std::ranges::copy(data, output.subspan(offset % kBlockSize).begin());
+  copy_bytes(data, output.subspan(offset % kBlockSize).begin());
   co_return blocks;
 }
 
@@ -402,7 +403,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   } else if (const size_t tail_size = data.size() % kBlockSize; tail_size > 0) {
     const Buffer last_block = CO_TRY(
         co_await extend_to_blocks(inode, offset + data.size() - tail_size, data.last(tail_size)));
-    std::ranges::copy(last_block.get_span(), blocks.get_mutable_span().last(kBlockSize).begin());
+    copy_bytes(last_block.get_span(), blocks.get_mutable_span().last(kBlockSize).begin());
   }
   CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
                              overwrite));
