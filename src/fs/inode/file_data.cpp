@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "format/extent_root.h"
@@ -12,7 +13,6 @@
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
-#include "base/copy_bytes.h"
 
 namespace rollfs {
 namespace {

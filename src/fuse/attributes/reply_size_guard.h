@@ -20,6 +20,7 @@ class ReplySizeGuard {
         tasks_(loop_) {}
 
   void set_filesystem(Filesystem* filesystem) { filesystem_ = filesystem; }
+  [[nodiscard]] const Filesystem* get_filesystem() const { return filesystem_; }
   // A readahead of `inode` can now begin at an inflated size.
   void record_inflation(KernelInodeId inode) { inflated_inodes_.insert(inode); }
   void record_close(KernelInodeId inode) { inflated_inodes_.erase(inode); }

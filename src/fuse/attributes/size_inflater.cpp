@@ -9,13 +9,23 @@ namespace {
 // Each takes a thread.
 constexpr size_t kMaxTaskCount = 32;
 // The holder of the lock can be a call whose request does not show that, such as unlink(). The size
-// is then inflated all the same, before any node can evict this one, and an append can get EIO.
+// is then inflated all the same, before any node can evict this one.
 constexpr Duration kLockTimeout = 1s;
 constexpr Duration kLockPollInterval = 5ms;
 
 }  // namespace
 
-void SizeInflater::handle_lease_expiry() { tasks_.spawn(inflate_sizes()); }
+// No other node can resize a private file. It keeps its name until the unlink is durable.
+void SizeInflater::handle_lease_expiry() {
+  const Filesystem* const filesystem = guard_.get_filesystem();
+  std::vector<KernelInodeId> inodes = list_readable_inodes();
+  std::erase_if(inodes, [&](KernelInodeId inode) {
+    const KernelInode& file = services_.table.get_inode(inode);
+    return filesystem != nullptr && file.names.empty() && filesystem->is_private_file(file.id) &&
+           !sizes_.get_state(inode).is_inflated();
+  });
+  tasks_.spawn_inline(inflate_sizes(std::move(inodes)));
+}
 
 void SizeInflater::handle_lease_renewal() {
   tasks_.cancel_all();
@@ -44,10 +54,8 @@ std::vector<KernelInodeId> SizeInflater::list_readable_inodes() const {
   return inodes;
 }
 
-// The worker has a limited number of threads, and a writer that waits for the lock cannot be
-// killed. So the files with known appenders come first, and other scratch files get no thread.
-Task<> SizeInflater::inflate_sizes() {
-  std::vector<KernelInodeId> inodes = list_readable_inodes();
+// The worker has a limited number of threads, so the files with known appenders come first.
+Task<> SizeInflater::inflate_sizes(std::vector<KernelInodeId> inodes) {
   std::ranges::partition(inodes, [this](auto inode) { return appended_inodes_.contains(inode); });
   const TimePoint deadline = services_.loop.get_time() + kLockTimeout;
   size_t holder_count = 0;
@@ -55,7 +63,6 @@ Task<> SizeInflater::inflate_sizes() {
   for (const KernelInodeId inode : inodes) {
     std::shared_ptr<WorkerJob> holder;
     if (descriptors_.get_counts(inode).writable > 0 &&
-        (appended_inodes_.contains(inode) || !services_.table.get_inode(inode).names.empty()) &&
         holder_count++ < get_max_running_count(WorkerJobKind::kHoldInodeLock)) {
       holder = services_.worker.start_job(WorkerJobKind::kHoldInodeLock, inode);
     }

@@ -43,7 +43,7 @@ class SizeInflater {
 
  private:
   [[nodiscard]] std::vector<KernelInodeId> list_readable_inodes() const;
-  Task<> inflate_sizes();
+  Task<> inflate_sizes(std::vector<KernelInodeId> inodes);
   Task<Result<>> inflate_size(KernelInodeId inode, std::shared_ptr<WorkerJob> lock_holder,
                               TimePoint deadline);
   void assume_inflated_size(KernelInodeId inode);
