@@ -14,7 +14,10 @@ constexpr uint16_t kContentionLimit = 4 * kContentionPenalty;
 // Longer than one holder keeps a bucket, so such a wait shows a queue.
 constexpr Duration kQueueWaitDuration = 10ms;
 
-constexpr uint32_t kSplitFactor = 16;
+constexpr size_t kMinSplitFactor = 4;
+constexpr size_t kMaxSplitFactor = 16;
+// Each node that lists a directory locks and reads all of its buckets, which never merge.
+constexpr size_t kMinEntriesPerBucket = 4;
 // Each thread that is between a create and its unlink occupies one bucket.
 constexpr size_t kMaxBucketsPerMember = 64;
 // An early split reads every bucket while it stops the directory.
@@ -22,6 +25,8 @@ constexpr size_t kMaxBucketCount = 4096;
 // A queue for one of this many buckets has a cause that a split does not remove, such as overload.
 constexpr size_t kQueueBucketsPerMember = 4;
 constexpr size_t kMaxQueueBucketCount = 256;
+// A queue for the index shows only that there are three writers.
+constexpr size_t kMaxFirstBucketCount = 64;
 
 constexpr Duration kMinIndexTimeout = 500ms;
 // The buckets that split together with a full one. They are read in one round trip.
@@ -35,10 +40,6 @@ size_t count_parts(const Extent& range, uint32_t max_width) {
 uint32_t compute_width(const View& view, size_t buckets_per_member, size_t max_bucket_count) {
   return kHashKeyCount /
          std::min(std::bit_ceil(view.members.size() * buckets_per_member), max_bucket_count);
-}
-
-uint32_t compute_queue_width(const View& view) {
-  return compute_width(view, kQueueBucketsPerMember, kMaxQueueBucketCount);
 }
 
 uint32_t get_bucket_width(const Directory& directory, uint64_t name_hash) {
@@ -62,9 +63,19 @@ std::optional<uint32_t> BucketSplitter::score_change(Directory& directory, const
     return std::nullopt;
   }
   score = 0;
+  // Where names are removed again, their number says nothing about the number of writers.
+  const std::vector<BucketEntry>& entries = bucket.get_entries();
+  const bool is_removal = !std::ranges::binary_search(entries, name_hash, {}, &BucketEntry::hash);
+  const size_t factor =
+      is_removal ? kMaxSplitFactor
+                 : std::min(std::bit_floor(entries.size() / kMinEntriesPerBucket), kMaxSplitFactor);
+  if (apply_hint(volume_, factor < kMinSplitFactor)) {
+    return std::nullopt;
+  }
   const uint32_t width = get_bucket_width(directory, name_hash);
-  const uint32_t max_width = std::max(
-      width / kSplitFactor, compute_width(*volume_.view, kMaxBucketsPerMember, kMaxBucketCount));
+  const auto max_width =
+      std::max<uint32_t>(width / std::max(factor, kMinSplitFactor),
+                         compute_width(*volume_.view, kMaxBucketsPerMember, kMaxBucketCount));
   return max_width < width ? std::optional(max_width) : std::nullopt;
 }
 
@@ -74,7 +85,8 @@ std::optional<uint32_t> BucketSplitter::score_wait(const Directory& directory, u
   if (apply_hint(volume_, wait_duration < kQueueWaitDuration)) {
     return std::nullopt;
   }
-  const uint32_t max_width = compute_queue_width(*volume_.view);
+  const uint32_t max_width =
+      compute_width(*volume_.view, kQueueBucketsPerMember, kMaxQueueBucketCount);
   return max_width < get_bucket_width(directory, name_hash) ? std::optional(max_width)
                                                             : std::nullopt;
 }
@@ -104,7 +116,8 @@ Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width
 }
 
 Task<Result<>> BucketSplitter::split_for_queued_writers(const LockedDirectory& directory) {
-  const uint32_t max_width = compute_queue_width(*volume_.view);
+  const uint32_t max_width =
+      compute_width(*volume_.view, kQueueBucketsPerMember, kMaxFirstBucketCount);
   const size_t missing_count = CO_TRY(co_await count_missing_buckets(directory, {max_width}));
   std::vector<RecordClaim> claims =
       CO_TRY(co_await write_empty_buckets(directory->get_id(), missing_count));

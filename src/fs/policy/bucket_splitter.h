@@ -15,7 +15,7 @@ class BucketSplitter {
   // Both return the `max_width` for split_wide_buckets() if the directory needs more buckets.
   std::optional<uint32_t> score_change(Directory& directory, const Bucket& bucket,
                                        uint64_t name_hash) const;
-  // For a grant of a bucket for which another node already waits.
+  // For a grant of a bucket for which another writer already waits.
   [[nodiscard]] std::optional<uint32_t> score_wait(const Directory& directory, uint64_t name_hash,
                                                    Duration wait_duration) const;
 

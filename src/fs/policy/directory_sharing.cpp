@@ -145,10 +145,11 @@ Task<Result<LockedBucket>> DirectorySharing::acquire_or_yield(
   co_return std::move(*result);
 }
 
+// Waiting readers do not count: every creator of a scratch file is one.
 void DirectorySharing::score_wait(const LockedDirectory& directory, const LockedBucket& bucket,
                                   uint64_t name_hash, Duration wait_time) {
   if (bucket.guard.get_mode() == LockMode::kExclusive &&
-      bucket.guard.get_conflicting_mode() != LockMode::kNull) {
+      bucket.guard.get_conflicting_mode() == LockMode::kExclusive) {
     start_early_split(*directory, splitter_.score_wait(*directory, name_hash, wait_time));
   }
 }
