@@ -273,6 +273,30 @@ Task<Result<>> WriteAheadLog::commit_with_proof() {
   co_return {};
 }
 
+// The second caller ends the wait, so that a few threads do not all wait for the timeout.
+void WriteAheadLog::start_shared_commit() {
+  if (!commit_deadline_) {
+    return;
+  }
+  const bool is_requested = commit_deadline_ == TimePoint::min();
+  if (sharing_deadline_) {
+    request_commit();
+  } else if (is_requested || !sharing_.should_wait()) {
+    sharing_.record_commit(is_requested || durable_sequence_ < next_sequence_ - 1);
+    request_commit();
+  } else {
+    count_probe("wal.commit_delayed");
+    sharing_deadline_ = environment_.loop.get_time() + CommitSharing::kMaxDelay;
+    commit_deadline_ = std::min(commit_deadline_, sharing_deadline_);
+    committer_wakeup_.notify_all();
+  }
+}
+
+Task<Result<>> WriteAheadLog::commit_shared() {
+  start_shared_commit();
+  return wait_for_commit(get_commit_mark());
+}
+
 Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
   while (!failure_ && durable_sequence_ < sequence) {
     co_await commit_progress_.wait();
@@ -378,6 +402,9 @@ bool WriteAheadLog::try_seal_transaction() {
   updated_sectors_.clear();
   std::vector<DiskWrite> block_writes = std::exchange(staged_blocks_, {}).take_writes();
   change_count_ = 0;
+  if (const auto deadline = std::exchange(sharing_deadline_, std::nullopt)) {
+    sharing_.record_commit(/*has_overlapped=*/commit_deadline_ != deadline);
+  }
   commit_deadline_.reset();
   is_commit_started_ = false;
   cancellation_deadline_.reset();

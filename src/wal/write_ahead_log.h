@@ -7,6 +7,7 @@
 
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
+#include "wal/commit_sharing.h"
 #include "wal/metadata_device.h"
 #include "wal/staged_blocks.h"
 
@@ -132,6 +133,9 @@ class WriteAheadLog {
   // As commit(), and leaves proof of that on the disk. Without it, a replay cannot tell damage to
   // the blocks of the last entries from a torn commit.
   Task<Result<>> commit_with_proof();
+  // The same, but on a busy node first waits for up to 2 ms for the next commit of another caller.
+  Task<Result<>> commit_shared();
+  void start_shared_commit();
   // Starts no commit, so it can take kCommitInterval.
   Task<Result<>> wait_for_commit(CommitMark mark);
   // Returns when the serialized content of the sector at `offset` is durable in the log or at home.
@@ -218,6 +222,7 @@ class WriteAheadLog {
   size_t change_count_ = 0;                   // An upper bound of the number of updated sectors.
   std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
   bool is_commit_started_ = false;
+  std::optional<TimePoint> sharing_deadline_;  // Set while commit_shared() waits for a caller.
   std::optional<TimePoint> cancellation_deadline_;
   uint64_t seal_count_ = 0;
 
@@ -230,6 +235,7 @@ class WriteAheadLog {
   SectorPtr proof_sector_;
   uint64_t proof_version_ = 0;
 
+  CommitSharing sharing_;
   LogHeader header_;  // As on the disk.
   uint64_t head_position_ = 0;
   uint64_t next_sequence_ = 1;

@@ -39,6 +39,86 @@ TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
   EXPECT_EQ(read_log_header(), (LogHeader{.replays = {{log_id, 2}}}));
 }
 
+class SharedCommitTest : public WriteAheadLogTest {
+ protected:
+  static constexpr Duration kDiskLatency = 500us;
+  static constexpr size_t kCallCount = 200;
+
+  void SetUp() override {
+    WriteAheadLogTest::SetUp();
+    disk_.set_latency(kDiskLatency, 0ms);
+    sector_ = load_sector(0);
+  }
+
+  Task<Result<>> change_sector() {
+    const TimePoint start_time = get_loop().get_time();
+    update_sector(sector_, std::to_string(++change_count_));
+    const WriteAheadLog::CommitMark mark = log_->get_commit_mark();
+    CO_TRY(co_await log_->commit_shared());
+    EXPECT_TRUE(log_->is_durable(mark));
+    last_latency_ = get_loop().get_time() - start_time;
+    co_return {};
+  }
+
+  static Task<> expect_success(Task<Result<>> task) {
+    const Result<> result = co_await task;
+    EXPECT_OK(result);
+  }
+
+  Task<Result<>> run_overlapping_calls() {
+    TaskScope calls(get_loop());
+    for (size_t index = 0; index < kCallCount; ++index) {
+      calls.spawn(expect_success(change_sector()));
+      co_await sleep_for(get_loop(), kDiskLatency / 2);
+    }
+    co_await calls.join();
+    co_return {};
+  }
+
+  Task<Result<>> commit_beside_a_waiting_call() {
+    TaskScope calls(get_loop());
+    calls.spawn(expect_success(change_sector()));
+    co_await sleep_for(get_loop(), 100us);
+    CO_TRY(co_await log_->commit());
+    co_await calls.join();
+    co_return {};
+  }
+
+  SectorPtr sector_;
+  size_t change_count_ = 0;
+  Duration last_latency_{};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedCommitTest, testing::Values(1));
+
+TEST_P(SharedCommitTest, NeverDelaysASingleCaller) {
+  for (size_t index = 0; index < kCallCount; ++index) {
+    ASSERT_OK(run_task(change_sector()));
+  }
+  EXPECT_EQ(probes_.get_count("wal.commit_delayed"), 0);
+}
+
+TEST_P(SharedCommitTest, HalvesTheEntriesOfOverlappingCallers) {
+  ASSERT_OK(run_task(run_overlapping_calls()));
+  EXPECT_LT(log_->get_durable_sequence(), kCallCount * 6 / 10);
+}
+
+TEST_P(SharedCommitTest, EndsItsWaitAtAnUrgentCommit) {
+  ASSERT_OK(run_task(run_overlapping_calls()));
+  ASSERT_OK(run_task(commit_beside_a_waiting_call()));
+  EXPECT_LT(last_latency_, CommitSharing::kMaxDelay);
+}
+
+TEST_P(SharedCommitTest, StopsWaitingAfterTheOtherCallersHaveEnded) {
+  ASSERT_OK(run_task(run_overlapping_calls()));
+  ASSERT_OK(run_task(change_sector()));
+  EXPECT_GT(last_latency_, CommitSharing::kMaxDelay);
+  for (size_t index = 0; index < 32; ++index) {
+    ASSERT_OK(run_task(change_sector()));
+  }
+  EXPECT_LT(last_latency_, CommitSharing::kMaxDelay);
+}
+
 TEST_P(WriteAheadLogTest, ChangesThatCancelWriteNothing) {
   write_metadata(get_sector_offset(0), make_metadata(5, "original"));
   const SectorPtr sector = load_sector(0);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/hash.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "dlm/lock_mode.h"
@@ -14,6 +15,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kRetryInterval = 250ms;
+// A directory is busy for this long after each removal.
+constexpr Duration kBusyDuration = 15ms;
 
 }  // namespace
 
@@ -98,6 +101,17 @@ void PendingNames::add(PendingName name) {
   count_probe("fs.pending_name_added");
   table_.insert(std::move(name));
   creation_credit_ = kCreationCredit;
+}
+
+Task<Result<>> PendingNames::complete_change(InodeId parent, InodeId id, bool is_removal) {
+  const TimePoint now = volume_.get_loop().get_time();
+  TimePoint& removal_time = removal_times_.at(mix_bits(parent.number) % removal_times_.size());
+  const bool is_busy = now < removal_time + kBusyDuration;
+  removal_time = is_removal ? now : removal_time;
+  if (!is_busy && !volume_.is_writeback) {
+    return volume_.log.commit_shared();
+  }
+  return is_removal ? volume_.complete_change({parent, id}) : volume_.complete_change({parent});
 }
 
 void PendingNames::remove_name(NameKey key) {

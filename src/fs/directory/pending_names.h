@@ -32,6 +32,9 @@ class PendingNames : private LockHooks {
   void add(PendingName name);
   // Requires the kInode lock of the file in EX, which also outdates the lock value.
   void remove(InodeId parent, uint64_t hash) { remove_name(make_name_key(parent, hash)); }
+  // Volume::complete_change() for add() or remove(). It may wait to share its commit, unless other
+  // calls probably wait for the kernel's lock on `parent`.
+  Task<Result<>> complete_change(InodeId parent, InodeId id, bool is_removal);
   // Starts to move a name to its bucket, if it is pending.
   void start_insertion(InodeId parent, uint64_t hash);
 
@@ -87,6 +90,7 @@ class PendingNames : private LockHooks {
   AdoptionBarrier barrier_{volume_};
   // The names that have left the table, but that a crash would restore.
   boost::unordered_flat_map<NameKey, WriteAheadLog::CommitMark> uncommitted_removals_;
+  std::array<TimePoint, 256> removal_times_{};  // The latest, by the hash of the directory.
   uint32_t creation_credit_ = kCreationCredit;
   TaskScope tasks_;
 };
