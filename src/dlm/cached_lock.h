@@ -61,6 +61,7 @@ class CachedLock : public IdleListHook, public WorkListHook {
   }
   [[nodiscard]] LockMode get_yielding_conflict() const { return conflicts_.yielding_mode; }
   [[nodiscard]] LockMode get_conflicting_mode() const { return conflicts_.fair_mode; }
+  [[nodiscard]] bool has_conflict() const { return conflicts_ != LockConflicts{}; }
 
   // Local users.
   [[nodiscard]] bool can_issue_guard(LockMode mode) const;

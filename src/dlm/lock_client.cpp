@@ -256,6 +256,9 @@ void LockClient::handle_denial(const LockDenial& denial) {
 }
 
 void LockClient::handle_callback(const LockCallback& callback) {
+  if (callback.name.type == options_.sparse_type) {
+    router_.flush_messages_to_master(callback.name);  // They can include its release.
+  }
   if (CachedLock* lock = find_lock(callback.name)) {
     lock->apply_conflicts(callback.conflicts);
     record_obligation(*lock);
@@ -395,6 +398,10 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
 
 void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
   const LockName name = lock.get_name();
+  // Another node rarely needs the same sparse lock, and its request causes a callback.
+  const MessageUrgency urgency = name.type == options_.sparse_type && !lock.has_conflict()
+                                     ? MessageUrgency::kDeferred
+                                     : MessageUrgency::kImmediate;
   if (!result) {
     log_warning("lock {}:{} stays held: its downconversion failed: {}", name.type, name.number,
                 result.error().to_string());
@@ -407,7 +414,7 @@ void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
       first_hook_result_ = std::move(result);
     }
   } else if (const auto release = lock.finish_downconversion()) {
-    router_.send_to_master(*release);
+    router_.send_to_master(*release, urgency);
     callbacks_.on_release(name, release->previous_mode);
   }
   obligation_serials_.erase(name);

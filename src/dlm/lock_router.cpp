@@ -22,7 +22,8 @@ NodeId LockRouter::get_master(ShardIndex shard_index) const {
   return master != nullptr ? master->id : NodeId{};
 }
 
-void LockRouter::send_message(NodeId receiver, uint64_t epoch, LockMessageBody body) {
+void LockRouter::send_message(NodeId receiver, uint64_t epoch, LockMessageBody body,
+                              MessageUrgency urgency) {
   if (!is_member(receiver)) {
     return;
   }
@@ -32,7 +33,11 @@ void LockRouter::send_message(NodeId receiver, uint64_t epoch, LockMessageBody b
   }
   buffer_.clear();
   encode_lock_message({view_->active_version, epoch, std::move(body)}, buffer_);
-  transport_.send(receiver, Channel::kLock, buffer_);
+  if (urgency == MessageUrgency::kDeferred) {
+    transport_.send_deferred(receiver, Channel::kLock, buffer_);
+  } else {
+    transport_.send(receiver, Channel::kLock, buffer_);
+  }
 }
 
 }  // namespace rollfs

@@ -8,6 +8,9 @@
 
 namespace rollfs {
 
+// kDeferred is for a message that no node waits for. See Transport::send_deferred().
+enum class MessageUrgency : uint8_t { kImmediate, kDeferred };
+
 class LockRouter {
  public:
   LockRouter(Transport& transport, NodeId self) : transport_(transport), self_(self) {}
@@ -32,7 +35,11 @@ class LockRouter {
   }
 
   // Sends `body` with LockMessage::epoch set to `epoch`, unless `receiver` is not a member.
-  void send_message(NodeId receiver, uint64_t epoch, LockMessageBody body);
+  void send_message(NodeId receiver, uint64_t epoch, LockMessageBody body,
+                    MessageUrgency urgency = MessageUrgency::kImmediate);
+  void flush_messages_to_master(LockName name) {
+    transport_.flush_deferred_messages(get_master(get_shard_index(name)));
+  }
 
   // Has a ViewNotice precede the next message to each client.
   void schedule_view_notices() {
@@ -45,9 +52,9 @@ class LockRouter {
     }
     send_message(client, get_shard_epoch(get_shard_index(body.name)), body);
   }
-  void send_to_master(const auto& body) {
+  void send_to_master(const auto& body, MessageUrgency urgency = MessageUrgency::kImmediate) {
     const ShardIndex shard_index = get_shard_index(body.name);
-    send_message(get_master(shard_index), get_shard_epoch(shard_index), body);
+    send_message(get_master(shard_index), get_shard_epoch(shard_index), body, urgency);
   }
 
   [[nodiscard]] uint64_t get_remote_message_count() const { return remote_message_count_; }

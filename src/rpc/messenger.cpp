@@ -96,12 +96,23 @@ class NetworkMessenger final : public Messenger {
   }
 
   void send(NodeId receiver, Channel channel, ByteSpan message) override {
+    send_deferred(receiver, channel, message);
+    flush_deferred_messages(receiver);
+  }
+
+  void flush_deferred_messages(NodeId receiver) override {
+    if (const MemberEntry* member = find_member(receiver); member != nullptr && member->session) {
+      member->session->schedule_flush();
+    }
+  }
+
+  void send_deferred(NodeId receiver, Channel channel, ByteSpan message) override {
     CHECK(has_identity() && message.size() <= kMaxMessageSize);
     if (receiver == context_.local_id) {
       inbox_.add_message(receiver, channel, message);
     } else if (MemberEntry* member = find_member(receiver)) {
       ++get_work_counters().peer_messages;
-      get_session(*member).send_message(channel, message);
+      get_session(*member).add_message(channel, message);
     }
   }
 

@@ -63,7 +63,7 @@ Session::Session(SessionContext& context, PeerAddress peer)
       peer_(std::move(peer)),
       link_task_(context.environment.loop) {}
 
-void Session::send_message(Channel channel, ByteSpan message) {
+void Session::add_message(Channel channel, ByteSpan message) {
   if (batches_.get_open_messages().size() + message.size() > Transport::kMaxMessageSize) {
     seal_batch();
   }
@@ -72,7 +72,6 @@ void Session::send_message(Channel channel, ByteSpan message) {
   }
   batches_.add_message(channel, message);
   mark_in_use();
-  context_.scheduler.schedule_flush(*this);
 }
 
 void Session::flush_messages() {
@@ -119,8 +118,13 @@ void Session::seal_batch() {
 }
 
 void Session::send_probe_if_idle() {
-  if (!awaits_acknowledgement() && batches_.get_open_messages().empty()) {
+  if (awaits_acknowledgement()) {
+    return;
+  }
+  if (batches_.get_open_messages().empty()) {
     seal_batch();
+  } else {
+    schedule_flush();
   }
 }
 

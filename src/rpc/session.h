@@ -29,7 +29,9 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
  public:
   Session(SessionContext& context, PeerAddress peer);
 
-  void send_message(Channel channel, ByteSpan message);
+  // Without schedule_flush(), the message replaces the next probe.
+  void add_message(Channel channel, ByteSpan message);
+  void schedule_flush() { context_.scheduler.schedule_flush(*this); }
   // Ends the current batch now instead of at the end of the iteration.
   void flush_messages();
   // See Messenger::probe_peer().

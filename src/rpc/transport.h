@@ -35,6 +35,12 @@ class Transport {
   // Copies `message` into the next batch for `receiver`, which may be this node. Never calls a
   // handler inline.
   virtual void send(NodeId receiver, Channel channel, ByteSpan message) = 0;
+  // The same, but starts no batch for up to 1 s. The message keeps its order, so it leaves with the
+  // next one for `receiver`, or after flush_deferred_messages().
+  virtual void send_deferred(NodeId receiver, Channel channel, ByteSpan message) {
+    send(receiver, channel, message);
+  }
+  virtual void flush_deferred_messages(NodeId /*receiver*/) {}
   // Messages that arrive before a channel has a handler wait for it. A null handler removes it.
   virtual void set_handler(Channel channel, Handler handler) = 0;
 

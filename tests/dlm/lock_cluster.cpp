@@ -29,7 +29,18 @@ LockNode::LockNode(LockCluster& cluster, NodeId id, const LockManagerOptions& op
       manager_(LockManager::create(process_.get_environment(), *this, id, options)),
       scope_(get_loop()) {}
 
+void LockNode::send_deferred(NodeId receiver, Channel /*channel*/, ByteSpan message) {
+  deferred_messages_[receiver].emplace_back(message.begin(), message.end());
+}
+
+void LockNode::flush_deferred_messages(NodeId receiver) {
+  for (const Bytes& message : std::exchange(deferred_messages_[receiver], {})) {
+    send(receiver, Channel::kLock, message);
+  }
+}
+
 void LockNode::send(NodeId receiver, Channel channel, ByteSpan message) {
+  flush_deferred_messages(receiver);
   EXPECT_EQ(channel, Channel::kLock);
   EXPECT_LE(message.size(), kMaxMessageSize);
   ASSERT_NE(view_->find_member(receiver), nullptr) << "a real transport discards this message";

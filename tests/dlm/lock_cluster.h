@@ -31,6 +31,9 @@ class LockNode final : public Transport {
   LockNode(LockCluster& cluster, NodeId id, const LockManagerOptions& options);
 
   void send(NodeId receiver, Channel channel, ByteSpan message) override;
+  // Has no timeout, so a missing flush blocks a request.
+  void send_deferred(NodeId receiver, Channel channel, ByteSpan message) override;
+  void flush_deferred_messages(NodeId receiver) override;
   void set_handler(Channel /*channel*/, Handler handler) override { handler_ = std::move(handler); }
   [[nodiscard]] std::optional<ProtocolVersion> get_previous_version() const override;
   // Passes `message` to the lock manager at once.
@@ -65,6 +68,7 @@ class LockNode final : public Transport {
   std::shared_ptr<const View> view_;
   Handler handler_;
   std::map<NodeId, Link> incoming_links_;
+  std::map<NodeId, std::vector<Bytes>> deferred_messages_;
   std::unique_ptr<LockManager> manager_;
   TaskScope scope_;
 };

@@ -47,7 +47,7 @@ TEST_F(SparseLockTest, OnlyTheFirstLockNeedsAMirrorUpdate) {
   cache_lock(3, kEx, kOtherSparseLock);
   get_manager(3).release_when_idle(kOtherSparseLock);
   run_until_idle();
-  EXPECT_EQ(take_messages().size(), 3);
+  EXPECT_EQ(take_messages().size(), 2);  // The release is deferred.
 }
 
 TEST_F(SparseLockTest, LockSurvivesTheLossOfItsHolderAndItsMaster) {
@@ -72,6 +72,31 @@ TEST_F(SparseLockTest, LossOfAMasterBlocksOnlyTheLocksThatItHolds) {
   kill_nodes({3});
   EXPECT_TRUE(acquire_for_reading(kOtherSparseLock).is_granted());
   expect_wait_for_recovery();
+}
+
+TEST_F(SparseLockTest, ReleaseIsDeferredUntilAnotherNodeRequestsTheLock) {
+  cache_lock(3, kEx, kSparseLock);
+  get_manager(3).release_when_idle(kSparseLock);
+  run_until_idle();
+  EXPECT_EQ(get_manager(0).inspect_lock(kSparseLock).holders.size(), 1);
+  EXPECT_TRUE(acquire_for_reading(kSparseLock).is_granted());
+}
+
+TEST_F(SparseLockTest, ReleaseAfterACallbackIsNotDeferred) {
+  Acquisition& holder = acquire_lock(3, kEx, LockQueueing::kFair, kSparseLock);
+  get_manager(3).release_when_idle(kSparseLock);
+  const Acquisition& reader = acquire_for_reading(kSparseLock);
+  holder.reset();
+  run_until_idle();
+  EXPECT_TRUE(reader.is_granted());
+}
+
+TEST_F(SparseLockTest, RequestFollowsTheDeferredRelease) {
+  cache_lock(3, kEx, kSparseLock);
+  get_manager(3).release_when_idle(kSparseLock);
+  run_until_idle();
+  EXPECT_TRUE(acquire_lock(3, kEx, LockQueueing::kFair, kSparseLock).is_granted());
+  EXPECT_FALSE(acquire_for_reading(kSparseLock).is_granted());
 }
 
 TEST_F(SparseLockTest, WildcardsSurviveAHandover) {

@@ -32,6 +32,35 @@ TEST_F(MessengerTest, DeliversToItselfButNeverInline) {
   EXPECT_THAT(nodes_[0].received[0], ElementsAre("a", ""));
 }
 
+class DeferredMessageTest : public MessengerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(2);
+    exchange_message();
+    nodes_[0].messenger->send_deferred(nodes_[1].peer.id, Channel::kLock,
+                                       as_bytes(std::string_view("deferred")));
+    simulator_->run_for(300ms);
+    ASSERT_THAT(nodes_[1].received[0], IsEmpty());
+  }
+};
+
+TEST_F(DeferredMessageTest, PrecedesTheNextMessage) {
+  nodes_[0].send_text(nodes_[1], "next");
+  simulator_->run_for(10ms);
+  EXPECT_THAT(nodes_[1].received[0], ElementsAre("deferred", "next"));
+}
+
+TEST_F(DeferredMessageTest, LeavesAtAFlush) {
+  nodes_[0].messenger->flush_deferred_messages(nodes_[1].peer.id);
+  simulator_->run_for(10ms);
+  EXPECT_THAT(nodes_[1].received[0], ElementsAre("deferred"));
+}
+
+TEST_F(DeferredMessageTest, LeavesWithinASecond) {
+  simulator_->run_for(700ms);
+  EXPECT_THAT(nodes_[1].received[0], ElementsAre("deferred"));
+}
+
 TEST_F(MessengerTest, SplitsLargeMessagesIntoBatches) {
   start_cluster(2);
   const std::vector<std::string> messages = {"a", std::string(Transport::kMaxMessageSize, 'b'),
