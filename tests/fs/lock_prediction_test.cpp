@@ -60,6 +60,19 @@ TEST_F(LockPredictionTest, PredictedOpenKeepsOnlyTheOpenLockAndTheWatchLock) {
   EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 2);
 }
 
+TEST_F(LockPredictionTest, ReaderOfAnOrphanKeepsOnlyTheOpenLockAfterItsClose) {
+  pass_scratch_files(3);
+  const uint64_t lock_count = get_node(1).get_status().locks.cached_lock_count;
+  const InodeId file = require_value(get_node(0).create_file("/shared/file"));
+  require_value(get_node(1).open_file("/shared/file"));
+  ASSERT_OK(get_node(0).unlink_file("/shared/file"));
+  ASSERT_OK(get_node(0).write_data(file, 0, "data"));
+  ASSERT_EQ(get_node(1).read_data(file, 0, kKiB), "data");
+  get_node(1).close_file(file);
+  cluster_->advance_clock(1ms);
+  EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 1);
+}
+
 TEST_F(LockPredictionTest, KeepsTheInodeLockForAProgramThatUsesTheFileAfterOpeningIt) {
   pass_scratch_files(5, /*calls_fstat=*/true);
   EXPECT_EQ(probes_.get_count("fs.remote_change_predicted"), 0);

@@ -4,6 +4,14 @@
 #include "dlm/lock_table.h"
 
 namespace rollfs {
+namespace {
+
+LockMode get_cached_mode(LockManager& locks, LockName name) {
+  const LockGuard guard = locks.acquire_if_cached(name, LockMode::kProtectedRead);
+  return guard ? guard.get_granted_mode() : LockMode::kNull;
+}
+
+}  // namespace
 
 InodeReference::~InodeReference() {
   if (table_ != nullptr) {
@@ -78,12 +86,16 @@ void ReferenceTable::drop(InodeId id, uint64_t count) {
   if (found->second.count > 0) {
     return;
   }
+  const bool is_shared = found->second.open_guard.get_granted_mode() != LockMode::kExclusive;
   references_.erase(found);
-  // The next reference requests both locks at once, so the open lock alone would save no time.
-  if (!inodes_.contains(id.number) &&
-      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, id.number),
-                                       LockMode::kProtectedRead)) {
+  const LockName inode_lock = make_lock_name(LockType::kInode, id.number);
+  const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+  if (!inode && get_cached_mode(volume_.locks, inode_lock) == LockMode::kNull) {
+    // The next reference requests both locks at once, so the open lock alone would save no time.
     volume_.locks.release_when_idle(make_lock_name(LockType::kOpen, id.number));
+  } else if (is_shared && inode && inode->get_fields().link_count == 0 &&
+             get_cached_mode(volume_.locks, inode_lock) == LockMode::kProtectedRead) {
+    volume_.locks.try_downconvert(inode_lock, LockMode::kNull);  // The reclaimer needs it next.
   }
 }
 
