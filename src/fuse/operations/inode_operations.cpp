@@ -223,15 +223,14 @@ Task<Result<Reply>> Operations::write(Request& request) {
   }
   const Name name = find_only_name(inode);
   // The kernel derives the offset of an append from its cached size, which may be stale.
-  const WriteOptions options{
-      .is_append = request.is_append(),
-      .end_check = request.end_check,
-      .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
-      .caller = &caller,
-      .directory = table_.get_inode(name.parent).id,
-      .name = name.text,
-      .shared_data = request.share_arguments(arguments.get_remaining()),
-      .receipt = get_receipt(request)};
+  WriteOptions options{.is_append = request.is_append(),
+                       .end_check = request.end_check,
+                       .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
+                       .caller = &caller,
+                       .directory = table_.get_inode(name.parent).id,
+                       .name = name.text,
+                       .shared_data = request.share_arguments(arguments.get_remaining()),
+                       .receipt = get_receipt(request)};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
   // A direct write bypasses the page cache, and not every kernel invalidates it.
   if (pages_.has_pages(inode)) {
@@ -240,6 +239,7 @@ Task<Result<Reply>> Operations::write(Request& request) {
   if ((input.flags & O_DSYNC) != 0) {  // O_SYNC includes this bit.
     CO_TRY(co_await filesystem_.synchronize(id));
   }
+  options.shared_data = {};  // The delay must not keep the data allocated.
   co_await throttle_.delay_write_reply(request);
   co_return Reply{.body = fuse_write_out{.size = input.size}};
 }
