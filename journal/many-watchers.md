@@ -17,6 +17,7 @@ a recovery made every node read all its open files again.
 | | List at most 16 in a PR grant | Chosen. Only the check of `ETXTBSY` uses that list, and it then asks all nodes |
 | Refreshes | Finish all recoveries in one view | Rejected. The slowest replay would hold the locks of all |
 | | Refresh when the last recovery ends, or after 10 s | Chosen. The call whose size is missing has never returned |
+| Backups in each view | Rank only the surviving backups and the changed members | Chosen. The result equals that of a full ranking |
 | Slot headers | Read only the runs of unchecked slots | Chosen. It has no test of its count |
 
 ## Result
@@ -34,5 +35,5 @@ The CPU time is that of all daemons, less their idle time. The changes were not 
 ## What remains
 
 - Watchers with `O_RDWR` lower their sizes in turn, because each takes the lock in EX.
-- The master scans all holders at each release, and the coordinator ranks all members for each backup in each view.
+- The master scans all holders at each release.
 - Each node with overdue calls scans the logs of all failed nodes. SCSI fencing preempts itself once per victim, and N NVMe hosts join with N^2 commands.

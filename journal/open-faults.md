@@ -20,7 +20,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
 - On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
   A process that exits without checking `close` learns nothing of a loss.
-- A crash of the daemon or its worker [forgets the threads](cached-size.md#what-remains) that may yet zero pages. So does the first `open` of a file.
+- The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_lapse.md) after that has become stale.
@@ -178,6 +178,7 @@ Tester models reported these on a development version whose commits are lost. Th
 
 ### Stalls
 
+- [Some costs](many-watchers.md#what-remains) of revocations, fencing and long recoveries still grow faster than the node count.
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
   Nodes that reopen a log for each append and never read it still take its lock in turn.
@@ -269,10 +270,11 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
-- These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `failed_ring_write_truncates`, `untraced_efault_write_truncates`, `inflated_size_stays_hidden`,
-  `inflated_size_moves_end_lock`, `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
+- These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
+  `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
+- No test reaches the wait for the thread of a killed worker, or that of the first `open` for a `stat`.
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
-- The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts superseded sizes from its zeroing invariant without modelling their pin.
+- The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).

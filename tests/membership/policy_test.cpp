@@ -2,6 +2,7 @@
 #include <random>
 
 #include "format/view_codec.h"
+#include "membership/backup_assignment.h"
 #include "membership/eviction_policy.h"
 #include "membership/shard_assignment.h"
 #include "membership/view_transition.h"
@@ -66,6 +67,38 @@ TEST(ShardAssignmentTest, StaysBalancedAndMovesOnlyTheSurplus) {
       ASSERT_EQ(next.shards[index].epoch, has_moved ? next.epoch : view.shards[index].epoch);
     }
     ASSERT_EQ(std::ranges::count(next.shards, next.epoch, &ShardAssignment::epoch), gained_count);
+    view = next;
+  }
+}
+
+TEST(ShardAssignmentTest, IncrementalBackupsEqualThoseOfAFullRanking) {
+  const auto list_backups = [](const View& view, SlotIndex owner) {
+    std::vector<SlotIndex> slots;
+    for (const BackupAssignment& assignment : view.get_backups(owner)) {
+      slots.push_back(assignment.backup);
+    }
+    return slots;
+  };
+  std::mt19937_64 random(1);
+  View view = make_view(20);
+  for (int step = 0; step < 300; ++step) {
+    View next = begin_next_view(view, 1);
+    const auto choose_member = [&]() -> Member& {
+      return next.members[random() % next.members.size()];
+    };
+    remove_member(next, choose_member().id);
+    add_member(next, random() % 4 == 0 ? MasterPreference::kNever : MasterPreference::kDefault);
+    choose_member().is_suspect = random() % 4 == 0;
+    next.coordinator = choose_member().id;
+    View expected = next;
+    assign_shards(view, next);
+    assign_backups(View{}, expected);
+    for (const Member& member : next.members) {
+      if (!member.is_suspect) {  // A suspect keeps its backups.
+        ASSERT_EQ(list_backups(next, member.id.slot), list_backups(expected, member.id.slot))
+            << step;
+      }
+    }
     view = next;
   }
 }
