@@ -62,7 +62,9 @@ def list_workers(supervisor_id: int) -> list[int]:
 
 def fail_during_chown(cluster: ControlledCluster) -> None:
     directory = os.open(cluster.get_path(2, "job"), os.O_RDONLY)
-    os.chmod(directory, 0o755)  # Caches the locks, so that the chown commits without a message.
+    # These cache the locks of the space and the directory, so the chown commits without a message.
+    os.mknod(cluster.get_path(2, "file"))
+    os.chmod(directory, 0o755)
     cluster.control_node(2, "isolate")
     thread = threading.Thread(target=try_chown, args=(directory,))
     thread.start()
