@@ -22,7 +22,8 @@ run_workload() {
   wait_for_workload "$1" || fail "bench $1 failed; see $output_directory/$1.log"
 }
 
-run_workload farm "$mountpoints" --scale 0.15 --rate 2000 --duration 25s --seed 1
+# The caches are full, and the asset directories no longer shared, only after 60 s.
+run_workload farm "$mountpoints" --scale 0.15 --rate 2000 --duration 80s --seed 1
 two_mountpoints=$cluster_directory/mnt/0,$cluster_directory/mnt/1
 run_workload sequential "$two_mountpoints" --size 256M
 run_workload listing "$two_mountpoints" --files 10000
