@@ -56,6 +56,6 @@ The first `open` for reading waits for the replies that `ReplyTracker` already f
   no second time, and `fuse_notify_store` raises the size before it could fill it. No run has shown that.
 - A READ with data that a caller would zero fails after 1 s if that caller waits for its page. After an extending truncation, the kernel's stack shows
   whether the `statx` has zeroed already, and the truncation either waits for it or queues behind it on the page. But `__filemap_get_folio` starts over
-  if the page was dropped meanwhile, so the `statx` can outlast the truncation: `extension_fails_page_read.py` stalled so in 1 of 5 runs of 15 s on a loaded machine.
+  if the page was dropped meanwhile, so the `statx` can outlast the truncation: `extension_fails_page_read.py` still fails in 1 of 30 runs.
   Serving that READ would lose a store beyond the old end. Serving it before the truncation, under a size that cannot be lowered then, would give `sendfile` zeros.
 - The first `open` after a crash does not know the threads whose `stat` the old daemon has answered.

@@ -32,8 +32,16 @@ The CPU time is that of all daemons, less their idle time. The changes were not 
 | CPU time per `ftruncate` | 1,211 ms | 336 ms |
 | Duration of an `ftruncate` | 281 ms | 250 ms |
 
+The costs now grow with the node count:
+
+| Nodes | Sockets | CPU time per append | Per `ftruncate` |
+|---|---|---|---|
+| 64 | 4,168 | 19 ms | 86 ms |
+| 256 | 12,388 | 64 ms | 337 ms |
+
 ## What remains
 
+- The main job reopens a log for each append, so it has few watchers and should gain nothing. An append without the lock in EX inspects its caller in `/proc`.
 - Watchers with `O_RDWR` lower their sizes in turn, because each takes the lock in EX.
 - The master scans all holders at each release.
 - Each node with overdue calls scans the logs of all failed nodes. SCSI fencing preempts itself once per victim, and N NVMe hosts join with N^2 commands.
