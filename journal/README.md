@@ -41,6 +41,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 
 - [shared-directories](shared-directories.md): Bucket locks for a directory that many nodes write
 - [name-locks](name-locks.md): Scratch files lock their name instead of a bucket
+- [name-path](name-path.md): Five protocols for scratch names, and the commit of a create outside the directory lock
 - [operation-shipping](operation-shipping.md): Bucket locks compared with shipping operations to an owner
 - [bucket-epoch](bucket-epoch.md): A random epoch validates the lock values of buckets
 - [directory-cold-start](directory-cold-start.md): Sharing and splitting a new directory without a stall
