@@ -248,7 +248,13 @@ TEST_P(InterruptedCallTest, Rename) {
        [&] { return get_observer().rename_file("/new", "/file").has_value(); }});
 }
 
-TEST_P(InterruptedCallTest, DirectoryRenameWaitsForTheOtherKernels) {
+// A kernel that delays a move until the caller's eviction for its disk gets its own node evicted.
+using QuicklyInterruptedCallTest = InterruptedCallTest;
+
+INSTANTIATE_TEST_SUITE_P(Faults, QuicklyInterruptedCallTest,
+                         testing::Values(Fault::kCrash, Fault::kCrashInFormat1, Fault::kEviction));
+
+TEST_P(QuicklyInterruptedCallTest, DirectoryRenameWaitsForTheOtherKernels) {
   ASSERT_OK(get_observer().create_directory("/old"));
   SimulatedMount& observer_mount = get_observer().get_mount();
   ASSERT_OK(get_observer().run_task(observer_mount.lookup(kRootInode, "old")));

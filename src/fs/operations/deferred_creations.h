@@ -18,7 +18,7 @@ class DeferredCreations {
     count_probe("fs.creation_commit_deferred");
     inode.record_pending_commit();
     last_mark_ = log_.get_commit_mark();
-    log_.start_commit();
+    log_.start_shared_commit();
   }
 
   Task<Result<>> wait_for_commits() {
