@@ -435,7 +435,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return Result<>();
     }
     return deferred_creations_.delay_failure(rename_entry(
-        services_, {source_parent, source_name, checks.source, std::move(expected.source)},
+        services_,
+        {source_parent, source_name, checks.source, std::move(expected.source), checks.whiteout},
         {target_parent, target_name, checks.target, std::move(expected.target)}, mode, receipt));
   }
 

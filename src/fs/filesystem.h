@@ -164,6 +164,8 @@ enum class RenameMode : uint8_t { kReplace, kNoReplace, kExchange };
 struct RenameChecks {
   NameCheck source;
   NameCheck target;
+  // With RENAME_WHITEOUT: the device file that gets the source name, and must outlive the call.
+  const NewFile* whiteout = nullptr;
 };
 
 // A change that would otherwise succeed fails with ESTALE unless its name has each of these inodes.

@@ -164,7 +164,7 @@ TEST_F(OperationsTest, RenamesInEachMode) {
         ::renameat2(AT_FDCWD, get_path(source).c_str(), AT_FDCWD, get_path(target).c_str(), flags));
   };
   EXPECT_EQ(rename("a", "b", RENAME_NOREPLACE), EEXIST);
-  EXPECT_EQ(rename("a", "b", RENAME_WHITEOUT), EINVAL);
+  EXPECT_EQ(rename("a", "b", RENAME_WHITEOUT | RENAME_NOREPLACE), EEXIST);
   EXPECT_EQ(rename("a", "b", RENAME_EXCHANGE), 0);
   EXPECT_EQ(read_text(open_file("a")), "second");
   ASSERT_EQ(::mkdir(get_path("directory").c_str(), 0755), 0);

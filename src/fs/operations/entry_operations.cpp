@@ -21,16 +21,6 @@ struct NewName : LockedEntry {
   bool is_pending = false;  // The name stays out of its bucket, which is locked only in PR.
 };
 
-// The records and locks of a new inode.
-struct NewInode {
-  RecordClaim record;
-  RecordClaim index_record;  // This and the next two are for a directory only.
-  RecordClaim bucket_record;
-  LockGuard index_guard;
-  LockGuard open_guard;
-  LockGuard inode_guard;
-};
-
 // A subdirectory changes the link count in the index, which needs its lock in EX.
 Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId parent,
                                     std::string_view name, const NewFile& file) {
@@ -357,6 +347,19 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
   CO_TRY(co_await services.volume.log.commit());  // Its descriptor must survive a rejoin.
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr),
                   .was_created = true};
+}
+
+Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& services,
+                                                const AccessRules& parent, const NewFile& file) {
+  PreparedWhiteout whiteout{make_fields(services.volume, file)};
+  InodeFields& fields = whiteout.fields;
+  fields.group_id =
+      (parent.permissions.mode & S_ISGID) != 0 ? parent.permissions.group_id : file.group_id;
+  fields.project_id = parent.project_id;
+  const QuotaCharge charge{{fields.user_id, fields.group_id, fields.project_id}, {0, 1}};
+  whiteout.quota = CO_TRY(co_await services.quotas.reserve(charge));
+  whiteout.inode = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
+  co_return whiteout;
 }
 
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,

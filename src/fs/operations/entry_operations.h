@@ -52,4 +52,24 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
                            NameCheck check, ChangeReceipt* receipt = nullptr);
 
+// The records and locks of a new inode.
+struct NewInode {
+  RecordClaim record;
+  RecordClaim index_record;  // This and the next two are for a directory only.
+  RecordClaim bucket_record;
+  LockGuard index_guard;
+  LockGuard open_guard;
+  LockGuard inode_guard;
+};
+
+// A device file whose creation needs no further suspension.
+struct PreparedWhiteout {
+  InodeFields fields;
+  QuotaReservation quota;
+  NewInode inode;
+};
+
+Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& services,
+                                                const AccessRules& parent, const NewFile& file);
+
 }  // namespace rollfs

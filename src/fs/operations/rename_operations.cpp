@@ -157,6 +157,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (mode == RenameMode::kExchange) {
     target_project = CO_TRY(co_await prepare_move(services, to, from));
   }
+  std::optional<PreparedWhiteout> whiteout;
+  if (source.whiteout != nullptr) {
+    whiteout = CO_TRY(co_await prepare_whiteout(services, from.directory_rules, *source.whiteout));
+  }
   CO_TRY(co_await locks.lock_times());
 
   const std::array moved_directories{get_moved_directory(from), get_moved_directory(to)};
@@ -168,7 +172,13 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
         0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
     record_logged_change(services.volume, receipt);
-    assign_name(services, from, mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr);
+    Inode* replacement = mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr;
+    if (whiteout) {
+      replacement =
+          services.inodes.create(std::move(whiteout->inode.record), whiteout->fields, {}).get();
+      whiteout->quota = {};
+    }
+    assign_name(services, from, replacement);
     assign_name(services, to, from.inode->inode.get());
     apply_project_change(**from.inode, std::move(source_project));
     if (mode == RenameMode::kExchange) {
@@ -192,6 +202,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   locks.unlock();
+  whiteout.reset();
   co_await services.watcher.wait_for_other_nodes(moved_directories);
   co_return {};
 }

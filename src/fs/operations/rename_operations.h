@@ -10,6 +10,7 @@ struct ParentAndName {
   std::string_view name;
   NameCheck check;
   ExpectedInodes expected_inodes;
+  const NewFile* whiteout = nullptr;  // Only for the source of a rename.
 };
 
 Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target,

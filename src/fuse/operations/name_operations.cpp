@@ -29,7 +29,7 @@ void record_link_removal(InodeTable& table, KernelInodeId inode, const Request& 
 }
 
 Result<RenameMode> decode_rename_flags(uint32_t flags) {
-  switch (flags) {
+  switch (flags & ~uint32_t{RENAME_WHITEOUT}) {
     case 0:
       return RenameMode::kReplace;
     case RENAME_NOREPLACE:
@@ -208,7 +208,10 @@ Task<Result<Reply>> Operations::rename(Request& request) {
           ? nullptr
           : directory_mover_.begin_directory_change(source.parent, target.parent);
   NameChecker checker(request.header, table_);
-  const RenameChecks checks{checker.make_check(source), checker.make_check(target)};
+  const NewFile whiteout{
+      .mode = S_IFCHR, .user_id = request.header.uid, .group_id = request.header.gid};
+  const RenameChecks checks{checker.make_check(source), checker.make_check(target),
+                            (input.flags & RENAME_WHITEOUT) != 0 ? &whiteout : nullptr};
   Result<> result;
   do {
     result = co_await filesystem_.rename(source_parent, source.text, target_parent, target.text,
