@@ -20,10 +20,15 @@ def group_rounds:
       elif length > 0 and .[-1].end_time == infinite then .[-1].faults += [$event]
       else . + [{start_time: $time, end_time: infinite, faults: [$event]}] end);
 
+# These faults call for a demotion at most.
+def is_mild:
+  (.fault == "slow-node-disk" and .latency_ms <= 100)
+  or (.fault == "periodic-pause" and .down_ms <= 100);
+
 # A partition names its smaller side. The other nodes may be evicted only if those without a fault
 # do not outnumber that side.
 def may_evict($node):
-  [.faults[].nodes[]] as $faulty_nodes
+  [.faults[] | select(is_mild | not) | .nodes[]] as $faulty_nodes
   | (($farm[0].mounts | length) - ($faulty_nodes | length)) as $other_count
   | ($node | IN($faulty_nodes[]))
     or any(.faults[]; (.fault | endswith("partition")) and $other_count <= (.nodes | length));
@@ -61,6 +66,11 @@ def count_version_changes:
 | [inputs | parse_log_line] as $log_lines
 | ($log_lines | map(select(.text | startswith("warning: node")))) as $evictions
 | ($log_lines | map(select(.text | startswith("warning: stores")))) as $store_losses
+| [$log_lines[] | {time} + (.text | capture("demotes node [0-9]+ [(]node-(?<node>[0-9]+)[)]"))
+   | .node |= tonumber] as $demotions
+| ($demotions | map(. as $demotion | select(any($rounds[];
+    contains_time($demotion.time) and any(.faults[].nodes[]; . == $demotion.node)) | not)))
+  as $other_demotions
 | $farm[0] as $farm | $history[0] as $history | $fsck[0] as $fsck
 
 # The rounds in which each node was killed, crashed, stopped or evicted.
@@ -103,6 +113,7 @@ def count_version_changes:
 | ([$rounds[].faults[].fault] | group_by(.) | map("\(length) \(.[0])") | join(", ")) as $fault_counts
 | "faults: \($rounds | length) rounds: \($fault_counts)",
   "outages: \($outages | length), on \($outages | map(.node) | unique | length) nodes",
+  "demotions: \($demotions | length), \($other_demotions | length) of them without a fault of that node",
   "farm: \($farm.scratch.count) scratch files, \($farm.background.count) background calls,"
     + " \($farm.frames.count) frames, \($farm.error_count) failed calls",
   "history: \([$history.nodes[]?.call_count] | add) calls,"

@@ -10,6 +10,7 @@ touch fsck.json
 
 # A node writes the first kind of line whenever it loses its membership.
 line_pattern="warning: node '.*' joins again|warning: stores .* are lost|error: "
+line_pattern+="|warning: view [0-9]+ demotes"
 verdict=$(
   { grep -HE "^[-0-9]+ [0-9:.]+ ($line_pattern)" logs/node-*.log || (($? == 1)); } |
     jq -R -n -r -L "${program%/*}" -f "$program" \

@@ -72,7 +72,9 @@ void LagJudge::judge_members(const View& view, TimePoint now) {
     const bool is_member_link = symptom.cause == LagCause::kSlowLink && !is_coordinator;
     const bool is_outlier =
         symptom.lag / kOutlierFactor > (is_member_link ? baseline.link_lag : baseline.local_lag);
-    update_demotion(record, is_outlier ? symptom.cause : LagCause::kNone);
+    // SuspicionTracker observes the links that fail.
+    const bool has_failed_link = symptom.cause == LagCause::kSlowLink && symptom.is_severe;
+    update_demotion(record, is_outlier && !has_failed_link ? symptom.cause : LagCause::kNone);
     update_eviction(record, symptom, is_outlier, view.timeouts);
   }
 }

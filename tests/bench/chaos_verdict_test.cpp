@@ -24,10 +24,11 @@ class ChaosVerdictTest : public BenchFixture {
     }
   }
 
-  void add_round(std::string_view fault, size_t node, Duration start_time, Duration end_time) {
+  void add_round(std::string_view fault, size_t node, Duration start_time, Duration end_time, Duration latency = {}) {
     faults_ += dump_bench_json({{"event", "inject"},
                                 {"fault", fault},
                                 {"nodes", {node}},
+ {"latency_ms", latency / 1ms},
                                 {"wall_time_ns", start_time.count()}});
     faults_ += dump_bench_json({{"event", "recovered"}, {"wall_time_ns", end_time.count()}});
   }
@@ -98,6 +99,23 @@ TEST_F(ChaosVerdictTest, AcceptsErrorsAndStallsOfKilledAndEvictedNodes) {
   add_round("one-way-partition", 0, 300s, 320s);
   add_eviction(0, "00:05:15");
   EXPECT_EQ(run_check(), 0) << read_file(volume_ / "verdict.txt");
+}
+
+TEST_F(ChaosVerdictTest, AcceptsEvictionOfASlowNodeButNotOfOneThatWaitsForIt) {
+  add_round("slow-node-disk", 0, 300s, 320s, 2s);
+  add_eviction(0, "00:05:15");
+  logs_[1] += "1970-01-01 00:05:05.500000 warning: view 9 demotes node 7 (node-0): slow_disk\n";
+  logs_[1] += "1970-01-01 00:05:05.500000 warning: view 9 demotes node 0 (node-2): slow_disk\n";
+  EXPECT_EQ(run_check(), 0);
+  EXPECT_THAT(read_file(volume_ / "verdict.txt"), HasSubstr("demotions: 2, 1 of them without"));
+  add_eviction(2, "00:05:15");
+  expect_failure("healthy node 2 lost its membership at 00:05:15");
+}
+
+TEST_F(ChaosVerdictTest, RejectsEvictionForAMildFault) {
+  add_round("slow-node-disk", 0, 300s, 320s, 100ms);
+  add_eviction(0, "00:05:15");
+  expect_failure("healthy node 0 lost its membership at 00:05:15");
 }
 
 TEST_F(ChaosVerdictTest, AcceptsEvictionOfTheOtherSideOfAPartitionOnlyInATie) {
