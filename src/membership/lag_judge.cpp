@@ -45,13 +45,15 @@ void LagJudge::record_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     records_.erase(heartbeat.id);
     return;
   }
-  const Record first{.sequence = heartbeat.sequence, .change_time = now, .report = *heartbeat.lag};
+  const TimePoint issue_time = heartbeat.issue_time.value_or(TimePoint());
+ const Record first{.sequence = heartbeat.sequence, .change_time = now, .issue_time = issue_time, .report = *heartbeat.lag};
   Record& record = records_.try_emplace(heartbeat.id, first).first->second;
   if (heartbeat.sequence > record.sequence) {
     const auto count =
         static_cast<int64_t>(std::min<uint64_t>(heartbeat.sequence - record.sequence, INT32_MAX));
     record.sequence = heartbeat.sequence;
     record.period = (now - std::exchange(record.change_time, now)) / count;
+    record.issue_period = (issue_time - std::exchange(record.issue_time, issue_time)) / count;
     record.report = *heartbeat.lag;
     record.is_scored = false;
   }
@@ -109,8 +111,9 @@ LagJudge::Symptom LagJudge::find_symptom(const Record& record, Duration link_del
                                          bool is_coordinator, const Timeouts& timeouts) {
   const LagReport& report = record.report;
   // Once heartbeats overtake each other, their period is the better measure.
-  const bool loses_lease = record.period >= timeouts.lease / 2;
-  const Duration latency = std::max(report.disk_latency, loses_lease ? record.period : 0s);
+  const Duration period = std::max(record.period, record.issue_period);
+  const bool loses_lease = 2 * period >= timeouts.lease - timeouts.heartbeat_interval;
+  const Duration latency = std::max(report.disk_latency, loses_lease ? period : 0s);
   const bool is_process_slow = report.run_delay >= kMinRunDelay &&
                                report.run_delay >= std::max(latency, link_delay) / kOutlierFactor;
   if (is_process_slow) {

@@ -5,6 +5,7 @@
 #include "rpc/protocol_version.h"
 #include "sim_cluster/gray_fault.h"
 #include "support/result_matchers.h"
+#include "support/seed_selection.h"
 
 namespace rollfs {
 namespace {
@@ -238,6 +239,33 @@ TEST(GrayFailureTest, SlowingAllNodes100TimesEvictsNobody) {
   }
   cluster->advance_clock(120s);
   EXPECT_EQ(cluster.describe_evictions(), "");
+}
+
+// Also covers the faults that are close to a threshold.
+TEST(GrayFailureTest, RandomFaultStallsAndEvictsNoHealthyNode) {
+  const SeedSelection selection(1, 24);
+  for (const uint64_t seed : selection.get_seeds()) {
+    LoadedCluster cluster({.node_count = 3 + (seed % 4), .seed = seed});
+    Random& random = cluster->get_simulator().get_random();
+    const auto draw_duration = [&] {
+      return Duration(1ms) * (1 + random.generate_below(4800U >> (2 * random.generate_below(4))));
+    };
+    const auto kind = static_cast<GrayFaultKind>(random.generate_below(3));
+    const GrayFault fault{kind, draw_duration(), kind == kSlowDisk ? 0s : Duration(draw_duration() / 4)};
+    const size_t victim = random.generate_below(cluster->get_node_count());
+    SCOPED_TRACE(fmt::format("seed {}: {}, with gaps of {} us, on node {}", seed,
+                             format_fault({fault, 0}), fault.gap / 1us, victim));
+    cluster.start_fault(victim, fault);
+    cluster->advance_clock(1ms * random.generate_below(90'000));
+    cluster.end_faults();
+    cluster->advance_clock(5s);
+    ASSERT_OK(cluster->wait_until_stable());
+    cluster.expect_bounded_stalls({victim});
+    for (size_t index = 0; index < cluster->get_node_count(); ++index) {
+      EXPECT_TRUE(index == victim || cluster->get_node(index).get_status().rejoin_count == 0)
+          << cluster.describe_evictions();
+    }
+  }
 }
 
 TEST(GrayFailureTest, RollbackDropsWhatProtocol12CannotEncode) {
