@@ -58,10 +58,11 @@ struct PackedLag {
 
   Le16 disk_latency_ms;
   Le16 run_delay_ms;
+  Le16 round_trip_ms;
   uint8_t coordinator_delay;
   uint8_t flags;
 };
-static_assert(sizeof(PackedLag) == 6);
+static_assert(sizeof(PackedLag) == 8);
 
 uint16_t encode_flags(const Heartbeat& heartbeat) {
   const ProtocolVersion version = heartbeat.active_version.value_or(ProtocolVersion{});
@@ -88,6 +89,7 @@ PackedLag pack_lag(const LagReport& lag) {
                     (lag.has_failed_peer_link ? PackedLag::kHasFailedPeerLink : 0);
   return {std::min<int64_t>(lag.disk_latency / 1ms, UINT16_MAX),
           std::min<int64_t>(lag.run_delay / 1ms, UINT16_MAX),
+          std::min<int64_t>(lag.round_trip_time / 1ms, UINT16_MAX),
           static_cast<uint8_t>(std::min<int>(encode_duration(lag.coordinator_delay), UINT8_MAX)),
           static_cast<uint8_t>(flags)};
 }
@@ -96,6 +98,7 @@ LagReport unpack_lag(const PackedLag& packed) {
   return {.disk_latency = packed.disk_latency_ms.value() * 1ms,
           .run_delay = packed.run_delay_ms.value() * 1ms,
           .coordinator_delay = decode_duration(packed.coordinator_delay),
+          .round_trip_time = packed.round_trip_ms.value() * 1ms,
           .is_disk_busy = (packed.flags & PackedLag::kIsDiskBusy) != 0,
           .is_cpu_busy = (packed.flags & PackedLag::kIsCpuBusy) != 0,
           .has_failed_peer_link = (packed.flags & PackedLag::kHasFailedPeerLink) != 0};

@@ -39,6 +39,7 @@ struct LagReport {
   Duration run_delay{};     // The mean lateness of timers.
   // The age of an unacknowledged message, if the link to the coordinator has hardly worked.
   Duration coordinator_delay{};
+  Duration round_trip_time{};  // The mean of the probes of that link.
   bool is_disk_busy = false;
   bool is_cpu_busy = false;
   bool has_failed_peer_link = false;  // To a member other than the coordinator.

@@ -46,7 +46,10 @@ void LagJudge::record_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     return;
   }
   const TimePoint issue_time = heartbeat.issue_time.value_or(TimePoint());
- const Record first{.sequence = heartbeat.sequence, .change_time = now, .issue_time = issue_time, .report = *heartbeat.lag};
+  const Record first{.sequence = heartbeat.sequence,
+                     .change_time = now,
+                     .issue_time = issue_time,
+                     .report = *heartbeat.lag};
   Record& record = records_.try_emplace(heartbeat.id, first).first->second;
   if (heartbeat.sequence > record.sequence) {
     const auto count =
@@ -95,7 +98,7 @@ LagJudge::Baseline LagJudge::compute_baseline(const View& view, TimePoint now) c
         std::max({report.disk_latency, report.run_delay, record.period - (2 * interval),
                   now - record.change_time - (3 * interval)});
     local_lags.push_back(lag);
-    link_lags.push_back(std::max(lag, report.coordinator_delay));
+    link_lags.push_back(std::max({lag, report.coordinator_delay, report.round_trip_time}));
     coordinator_delays.push_back(report.has_failed_peer_link ? 0s : report.coordinator_delay);
     coordinator_lag = id == view.coordinator ? lag : coordinator_lag;
   }
@@ -121,11 +124,15 @@ LagJudge::Symptom LagJudge::find_symptom(const Record& record, Duration link_del
             report.is_cpu_busy};
   }
   // The queue of a stream delays messages too, if the disk shares their network.
-  if (std::max(latency, link_delay) < (report.is_disk_busy ? kOutlierFactor : 1) * kMinLatency) {
+  if (std::max({latency, link_delay, report.round_trip_time}) <
+      (report.is_disk_busy ? kOutlierFactor : 1) * kMinLatency) {
     return {};
   }
   if (link_delay > latency) {
     return {LagCause::kSlowLink, link_delay, /*is_severe=*/true, report.is_disk_busy};
+  }
+  if (report.round_trip_time > latency && !loses_lease) {
+    return {LagCause::kSlowLink, report.round_trip_time};
   }
   const bool delays_recoveries = is_coordinator && latency >= kSevereCoordinatorLatency;
   return {LagCause::kSlowDisk, latency, loses_lease || delays_recoveries, report.is_disk_busy};

@@ -30,8 +30,8 @@ class LagJudge {
   struct Record {
     uint64_t sequence = 0;
     TimePoint change_time;
-    TimePoint issue_time;  // On the member's clock.
-    Duration period{};  // The mean time between the heartbeats since the previous change.
+    TimePoint issue_time;     // On the member's clock.
+    Duration period{};        // The mean time between the heartbeats since the previous change.
     Duration issue_period{};  // The same, but not rounded to the interval of the reads.
     LagReport report;
     bool is_scored = true;

@@ -18,9 +18,10 @@ Duration LagMeter::choose_sample_interval() {
   return kMinSampleInterval + (++sample_index_ * kSampleStrideMs % kSampleSpreadMs * 1ms);
 }
 
-void LagMeter::record_run_delay(Duration delay) {
-  run_delay_sum_ += delay;
-  ++run_delay_count_;
+void LagMeter::record_delays(Duration run_delay, Duration round_trip_time) {
+  run_delay_sum_ += run_delay;
+  round_trip_sum_ += round_trip_time;
+  ++sample_count_;
 }
 
 void LagMeter::record_link_failure(bool is_coordinator_link, Duration duration, TimePoint now) {
@@ -42,13 +43,15 @@ void LagMeter::finish_link_sample(TimePoint now) {
 LagReport LagMeter::take_report(Usage usage, TimePoint now) {
   const Duration elapsed = now - std::exchange(report_time_, now);
   const Usage earlier = std::exchange(reported_usage_, usage);
-  if (run_delay_count_ > 0) {
-    mean_run_delay_ = std::exchange(run_delay_sum_, {}) / std::exchange(run_delay_count_, 0);
+  if (const int64_t count = std::exchange(sample_count_, 0); count > 0) {
+    mean_run_delay_ = std::exchange(run_delay_sum_, {}) / count;
+    mean_round_trip_time_ = std::exchange(round_trip_sum_, {}) / count;
   }
   const bool has_link_worked = std::exchange(has_coordinator_link_worked_, false);
   return {.disk_latency = std::exchange(disk_latency_, std::nullopt).value_or(elapsed),
           .run_delay = mean_run_delay_,
           .coordinator_delay = has_link_worked ? Duration{} : coordinator_delay_,
+          .round_trip_time = mean_round_trip_time_,
           .is_disk_busy = usage.transferred_size - earlier.transferred_size >
                           kBusySizePerMs * static_cast<uint64_t>(elapsed / 1ms),
           .is_cpu_busy = 100 * (usage.cpu_time - earlier.cpu_time) > kBusyCpuPercent * elapsed,

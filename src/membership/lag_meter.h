@@ -16,8 +16,8 @@ class LagMeter {
 
   // Returns the time until the next sample. It varies, so that no periodic fault avoids them all.
   Duration choose_sample_interval();
-  // `delay` is the lateness of the timer for that interval.
-  void record_run_delay(Duration delay);
+  // `run_delay` is the lateness of the timer for that interval.
+  void record_delays(Duration run_delay, Duration round_trip_time);
   // A link has left a message unacknowledged for `duration`.
   void record_link_failure(bool is_coordinator_link, Duration duration, TimePoint now);
   // Follows the record_link_failure() calls of one sample, if there are any.
@@ -32,9 +32,12 @@ class LagMeter {
 
  private:
   uint64_t sample_index_ = 0;
+  int64_t sample_count_ = 0;  // Since the last report.
   Duration run_delay_sum_{};
-  int64_t run_delay_count_ = 0;
-  Duration mean_run_delay_{};  // Of the last report that had a sample.
+  Duration round_trip_sum_{};
+  // Of the last report that had a sample.
+  Duration mean_run_delay_{};
+  Duration mean_round_trip_time_{};
 
   Duration coordinator_delay_{};
   bool has_coordinator_link_worked_ = false;  // Since the last report.

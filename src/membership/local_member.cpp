@@ -68,7 +68,8 @@ Task<> LocalMember::sample_lag() {
     const TimePoint due_time = now + lag_meter_.choose_sample_interval();
     co_await sleep_until(due_time);
     now = context_.loop.get_time();
-    lag_meter_.record_run_delay(now - due_time);
+    lag_meter_.record_delays(
+        now - due_time, view_ ? context_.messenger.get_round_trip_time(view_->coordinator) : 0s);
     for (const LinkFailure& failure : context_.messenger.get_link_failures()) {
       if (!failure.is_process_dead) {
         lag_meter_.record_link_failure(failure.peer == view_->coordinator, failure.duration, now);

@@ -156,6 +156,11 @@ class NetworkMessenger final : public Messenger {
     return failures;
   }
 
+  [[nodiscard]] Duration get_round_trip_time(NodeId peer) override {
+    const MemberEntry* member = find_member(peer);
+    return member != nullptr && member->session ? member->session->get_round_trip_time() : 0s;
+  }
+
   [[nodiscard]] size_t get_responsive_peer_count() const override {
     return std::ranges::count_if(members_, [](const MemberEntry& member) {
       return member.session && member.session->is_responsive();

@@ -80,6 +80,8 @@ class Messenger : public Transport {
   [[nodiscard]] virtual std::vector<LinkFailure> get_link_failures() const = 0;
   // Counts the members whose links are in use and have completed a round trip in the last 400 ms.
   [[nodiscard]] virtual size_t get_responsive_peer_count() const = 0;
+  // Returns that of the last answered probe of `peer`, or zero.
+  [[nodiscard]] virtual Duration get_round_trip_time(NodeId peer) = 0;
 
   virtual void save_listener(SnapshotWriter& writer) const = 0;
   // Saves the undelivered messages of both directions. Calls in progress are not saved.

@@ -23,6 +23,7 @@ constexpr uint64_t kInUseTickCount = 5s / kTickInterval;
 // A new connection recovers from an outage sooner than the exponential backoff of TCP.
 constexpr uint64_t kStallTickCount = 5s / kTickInterval;
 
+constexpr Duration kMaxRoundTripAge = 400ms;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
@@ -83,6 +84,9 @@ void Session::flush_messages() {
 void Session::probe_link() {
   if (std::exchange(monitored_tick_count_, kInUseTickCount) == 0) {
     send_probe_if_idle();
+  } else if (probe_sequence_ == 0 &&
+             context_.environment.loop.get_time() >= probe_time_ + kMaxRoundTripAge) {
+    send_probe();  // Only a probe is acknowledged at once, and a busy link has no other.
   }
   mark_in_use();
 }
@@ -117,12 +121,19 @@ void Session::seal_batch() {
   }
 }
 
+void Session::send_probe() {
+  flush_messages();
+  probe_time_ = context_.environment.loop.get_time();
+  seal_batch();
+  probe_sequence_ = sent_sequence_;
+}
+
 void Session::send_probe_if_idle() {
   if (awaits_acknowledgement()) {
     return;
   }
   if (batches_.get_open_messages().empty()) {
-    seal_batch();
+    send_probe();
   } else {
     schedule_flush();
   }
@@ -219,6 +230,10 @@ Result<> Session::accept_acknowledgement(uint64_t sequence) {
     progress_tick_count_ = 0;
     responsive_tick_count_ = kResponsiveTickCount;
     retry_delay_ = kMinRetryDelay;
+    if (probe_sequence_ != 0 && sequence >= probe_sequence_) {
+      probe_sequence_ = 0;
+      round_trip_time_ = context_.environment.loop.get_time() - probe_time_;
+    }
   }
   return {};
 }

@@ -45,6 +45,7 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   [[nodiscard]] std::optional<LinkFailure> get_link_failure() const;
   [[nodiscard]] bool has_unacknowledged_previous_version() const;
   [[nodiscard]] bool is_responsive() const { return responsive_tick_count_ > 0; }
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
 
   // The connection is not part of the state: the restored session continues on `authenticated`,
   // or opens a connection if that is null or fails.
@@ -57,6 +58,7 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   [[nodiscard]] BatchHeader make_header(uint64_t sequence) const;
   // Numbers and sends the pending messages, or a probe if there are none.
   void seal_batch();
+  void send_probe();
   void send_probe_if_idle();
   void send_acknowledgement();
   void record_acknowledgement();
@@ -93,6 +95,7 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   BatchLog batches_;                  // The last sealed one is `sent_sequence_`.
   uint64_t sent_sequence_ = 0;
   uint64_t received_sequence_ = 0;
+  uint64_t probe_sequence_ = 0;     // Of the unanswered probe that was sent at `probe_time_`, or 0.
   size_t size_to_acknowledge_ = 0;  // Received since the last acknowledgement was sent.
   Duration retry_delay_;
 
@@ -109,6 +112,8 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   bool is_acknowledgement_due_ = false;  // At the next tick.
   bool is_acknowledgement_urgent_ = false;
 
+  TimePoint probe_time_;
+  Duration round_trip_time_{};
   PeerAddress peer_;
   std::unique_ptr<Connection> prepared_connection_;  // For the next open_connection().
   TaskScope link_task_;

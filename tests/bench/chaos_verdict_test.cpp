@@ -24,11 +24,12 @@ class ChaosVerdictTest : public BenchFixture {
     }
   }
 
-  void add_round(std::string_view fault, size_t node, Duration start_time, Duration end_time, Duration latency = {}) {
+  void add_round(std::string_view fault, size_t node, Duration start_time, Duration end_time,
+                 Duration latency = {}) {
     faults_ += dump_bench_json({{"event", "inject"},
                                 {"fault", fault},
                                 {"nodes", {node}},
- {"latency_ms", latency / 1ms},
+                                {"latency_ms", latency / 1ms},
                                 {"wall_time_ns", start_time.count()}});
     faults_ += dump_bench_json({{"event", "recovered"}, {"wall_time_ns", end_time.count()}});
   }

@@ -197,12 +197,17 @@ TEST(HeartbeatFormatTest, AppendsObservationsThatFitBesideTheLongestPeerList) {
 TEST(HeartbeatFormatTest, AppendsTheLagAndAStallInPlaceOfThePeerList) {
   const Superblock superblock = make_superblock();
   Heartbeat heartbeat{.id = {1, 5}};
-  heartbeat.lag = {
-      258ms, 3ms, 2s, /*is_disk_busy=*/true, /*is_cpu_busy=*/false, /*has_failed_peer_link=*/true};
+  heartbeat.lag = {258ms,
+                   3ms,
+                   2s,
+                   7ms,
+                   /*is_disk_busy=*/true,
+                   /*is_cpu_busy=*/false,
+                   /*has_failed_peer_link=*/true};
   heartbeat.stall = {14s, {0x70000009}, {0x40000001}};
   const Bytes sector = encode_heartbeat(heartbeat, superblock);
-  EXPECT_EQ(format_hex(ByteSpan(sector).subspan(52, 24)),
-            "0c00000000000201030014058c0001090000700101000040");
+  EXPECT_EQ(format_hex(ByteSpan(sector).subspan(52, 26)),
+            "0c000000000002010300070014058c0001090000700101000040");
   const auto expect_round_trip = [&] {
     EXPECT_EQ(decode_heartbeat(encode_heartbeat(heartbeat, superblock), superblock, 1).value(),
               heartbeat);

@@ -71,6 +71,16 @@ TEST_F(LagJudgeTest, DemotesAnOutlierAndRestoresItWithHysteresis) {
   EXPECT_EQ(evictions_, Evictions());
 }
 
+TEST_F(LagJudgeTest, DemotesButKeepsAMemberWithLongRoundTrips) {
+  std::fill(reports_.begin() + 1, reports_.end(), LagReport{.round_trip_time = 200ms});
+  run_for(60s);
+  EXPECT_FALSE(was_anyone_demoted_);
+  reports_[1] = reports_[2] = kPrompt;
+  run_for(60s);
+  EXPECT_EQ(judge_.get_demotion_cause(get_id(3)), LagCause::kSlowLink);
+  EXPECT_EQ(evictions_, Evictions());
+}
+
 TEST_F(LagJudgeTest, IgnoresALagThatIsSmallOrCloseToThatOfTheOthers) {
   reports_[3] = {.disk_latency = 49ms, .run_delay = 24ms};
   run_for(30s);
@@ -143,12 +153,14 @@ TEST(LagMeterTest, ReportsTheSamplesSinceThePreviousHeartbeat) {
   meter.take_report({}, start_time);
   meter.record_heartbeat_completion(start_time + 7ms);
   meter.record_heartbeat_completion(start_time + 400ms);
-  meter.record_run_delay(10ms);
-  meter.record_run_delay(30ms);
-  EXPECT_EQ(meter.take_report({20ms, kMiB}, start_time + 500ms), (LagReport{7ms, 20ms}));
-  EXPECT_EQ(meter.take_report({1s, kGiB}, start_time + 3500ms),
-            (LagReport{
-                .disk_latency = 3s, .run_delay = 20ms, .is_disk_busy = true, .is_cpu_busy = true}));
+  meter.record_delays(10ms, 2ms);
+  meter.record_delays(30ms, 4ms);
+  EXPECT_EQ(meter.take_report({20ms, kMiB}, start_time + 500ms), (LagReport{7ms, 20ms, 0ms, 3ms}));
+  EXPECT_EQ(meter.take_report({1s, kGiB}, start_time + 3500ms), (LagReport{.disk_latency = 3s,
+                                                                           .run_delay = 20ms,
+                                                                           .round_trip_time = 3ms,
+                                                                           .is_disk_busy = true,
+                                                                           .is_cpu_busy = true}));
 }
 
 TEST(LagMeterTest, BridgesOnlyShortGapsBetweenLinkFailures) {

@@ -38,6 +38,7 @@ struct Configuration {
   bool is_nearly_full = false;
   bool has_quotas = false;  // Their limits are nearly reached.
   bool has_faults = false;
+  bool has_gray_faults = false;
   bool has_upgrades = false;
   bool has_planted_stall = false;
   bool kills_replayer = false;  // In each episode, instead of random faults.
@@ -218,7 +219,7 @@ class ClusterSimulation {
     } else if (!injected_faults_.empty()) {
       const InjectedFault& only = injected_faults_.front();
       evictions_.record_single_fault(only.fault, only.node_index, only.duration);
-      if (only.fault != Fault::kPauseNode) {
+      if (only.fault != Fault::kPauseNode && only.fault != Fault::kGrayFault) {
         // Alone, a disk fault must end in an eviction or a reply within `kMaxStall`.
         pauses_.resize(pause_count);
       }
@@ -331,7 +332,7 @@ class ClusterSimulation {
     faults_.inject_fault(fault, node_index, duration);
     injected_faults_.push_back({fault, node_index, duration});
     const Duration now = simulator_.get_elapsed_time();
-    if (fault == Fault::kPauseNode || fault == Fault::kCutOffNode ||
+    if (fault == Fault::kPauseNode || fault == Fault::kGrayFault || fault == Fault::kCutOffNode ||
         fault == Fault::kLoseDiskOfNode || fault == Fault::kHoldWrite) {
       pauses_.push_back({.node_index = node_index, .start_time = now});
     } else if (fault == Fault::kPauseDiskOfNode) {
@@ -349,7 +350,12 @@ class ClusterSimulation {
     }
   }
 
-  Fault choose_fault() { return static_cast<Fault>(generate_below(kFaultCount)); }
+  Fault choose_fault() {
+    if (configuration_.has_gray_faults && generate_below(2) == 0) {
+      return Fault::kGrayFault;
+    }
+    return static_cast<Fault>(generate_below(kFaultCount));
+  }
   size_t choose_node() { return generate_below(nodes_.size()); }
 
   template <typename T, size_t kSize>
@@ -517,6 +523,14 @@ class ClusterSimulation {
 
 Result<uint64_t> run_cluster_simulation(uint64_t seed) {
   return ClusterSimulation(choose_configuration(seed)).run();
+}
+
+Result<uint64_t> run_gray_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.has_gray_faults = true;
+  configuration.cluster.initial_protocol.reset();
+  configuration.orphan_batch_size = 0;
+  return ClusterSimulation(configuration).run();
 }
 
 Result<uint64_t> run_stalling_simulation(uint64_t seed) {

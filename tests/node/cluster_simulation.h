@@ -18,6 +18,8 @@ inline constexpr uint64_t kFirstUpgradeSeed = 1'000'000;
 //
 // Returns a digest of the run. The error includes the configuration and the fault schedule.
 Result<uint64_t> run_cluster_simulation(uint64_t seed);
+// The same, but half of the faults only slow a node down.
+Result<uint64_t> run_gray_simulation(uint64_t seed);
 // The same, but the disk pauses for longer than P5 allows a call to stall.
 Result<uint64_t> run_stalling_simulation(uint64_t seed);
 // The same, but a create follows the closes of each batch of orphans.

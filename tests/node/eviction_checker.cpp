@@ -25,6 +25,7 @@ std::optional<Duration> get_eviction_timeout(Fault fault) {
   switch (fault) {
     case Fault::kPauseNode:
     case Fault::kCutOffNode:
+    case Fault::kGrayFault:
       return Timeouts().silence;
     case Fault::kIsolateNode:
     case Fault::kPartition:
@@ -119,8 +120,9 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
   if (!timeout) {
     return;
   }
-  const bool is_either_side = fault == Fault::kPartition || fault == Fault::kOneWayPartition ||
-                              (fault == Fault::kIsolateNode && deadlines_.size() == 2);
+  const bool is_either_side =
+      fault == Fault::kPartition || fault == Fault::kOneWayPartition ||
+      ((fault == Fault::kIsolateNode || fault == Fault::kGrayFault) && deadlines_.size() == 2);
   // The eviction ends a failure, unless the victim can rejoin and fail its links again.
   const Duration failure_duration = is_either_side ? duration : std::min(duration, *timeout);
   const bool is_overdue =

@@ -10,12 +10,12 @@ constexpr double kMaxClockDrift = 0.005;
 }  // namespace
 
 std::string_view get_fault_name(Fault fault) {
-  constexpr std::array<std::string_view, kFaultCount> kNames = {
+  constexpr std::array<std::string_view, kFaultCount + 1> kNames = {
       "restart_node",      "kill_node",         "crash_host",      "kill_all_nodes",
       "pause_node",        "isolate_node",      "cut_off_node",    "partition",
       "one_way_partition", "reset_connections", "pause_disk",      "pause_disk_of_node",
       "lose_disk_of_node", "disk_errors",       "disk_power_loss", "site_power_loss",
-      "repeat_write",      "hold_write",        "clock_drift"};
+      "repeat_write",      "hold_write",        "clock_drift",     "gray_fault"};
   return kNames.at(static_cast<size_t>(fault));
 }
 
@@ -94,6 +94,9 @@ void FaultInjector::inject_fault(Fault fault, size_t node_index, Duration durati
     case Fault::kHoldWrite:
       hold_write(node_index, PathFailure::kDiskLoss);
       break;
+    case Fault::kGrayFault:
+      start_gray_fault(node_index);
+      break;
     case Fault::kClockDrift:
       node.get_process().set_clock_rate(random.generate_below(2) == 0 ? 1 - kMaxClockDrift
                                                                       : 1 + kMaxClockDrift);
@@ -171,6 +174,14 @@ void FaultInjector::block_link(const std::string& source_host, const std::string
   repairs_.emplace_back([&simulator, source_host, target_host] {
     simulator.set_link_blocked(source_host, target_host, false);
   });
+}
+
+void FaultInjector::start_gray_fault(size_t node_index) {
+  const auto scope =
+      std::make_shared<TaskScope>(cluster_.get_tool_process().get_environment().loop);
+  scope->spawn_inline(
+      run_gray_fault(cluster_, node_index, draw_gray_fault(cluster_.get_simulator().get_random())));
+  repairs_.emplace_back([scope] { scope->cancel_all(); });
 }
 
 void FaultInjector::kill_all_nodes() {

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "node/loaded_node.h"
-#include "sim_cluster/simulated_cluster.h"
+#include "sim_cluster/gray_fault.h"
 
 namespace rollfs {
 
@@ -29,6 +29,7 @@ enum class Fault : uint8_t {
   kRepeatWrite,    // The disk holds its first copy.
   kHoldWrite,      // The node loses the disk, which holds its last write.
   kClockDrift,
+  kGrayFault,  // Only in run_gray_simulation(), and not part of kFaultCount.
 };
 inline constexpr size_t kFaultCount = static_cast<size_t>(Fault::kClockDrift) + 1;
 inline constexpr Duration kMaxDiskPause = 20s;  // Limits the duration of kPauseDisk.
@@ -52,6 +53,7 @@ class FaultInjector {
   void partition_network(size_t node_index, bool is_one_way);
   void block_link(const std::string& source_host, const std::string& target_host);
   void kill_all_nodes();
+  void start_gray_fault(size_t node_index);
   void hold_write(size_t node_index, PathFailure failure);
   Task<> release_writes_after(Duration delay);
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "membership/eviction_policy.h"
+#include "node/cluster_simulation.h"
 #include "rpc/protocol_version.h"
 #include "sim_cluster/gray_fault.h"
 #include "support/result_matchers.h"
@@ -191,8 +192,9 @@ TEST_P(MildGrayFailureTest, DemotesTheMemberUntilItRecovers) {
   ASSERT_TRUE(cluster.has_duties(kMember));
   cluster.start_fault(kMember, GetParam());
   EXPECT_TRUE(cluster->wait_until([&] { return !cluster.has_duties(kMember); }, 5s));
+  constexpr auto kCauses = std::to_array<std::string_view>({"slow_disk", "slow_process"});
   EXPECT_EQ(format_demotion_cause(cluster.get_member(kMember)),
-            GetParam().kind == kSlowDisk ? "slow_disk" : "slow_process");
+            kCauses.at(static_cast<size_t>(GetParam().kind)));
   const uint64_t epoch = cluster.get_view().epoch;
   cluster->advance_clock(60s);
   EXPECT_EQ(cluster.get_view().epoch, epoch);
@@ -211,6 +213,16 @@ TEST_P(MildGrayFailureTest, DemotesNobodyIfAllNodesHaveTheFault) {
   }
   cluster->advance_clock(60s);
   EXPECT_EQ(cluster.get_view().epoch, epoch);
+}
+
+// A round trip takes 0 to 220 ms.
+TEST(GrayFailureTest, DemotesAMemberWhoseLinkDelaysMostMessages) {
+  LoadedCluster cluster;
+  cluster.start_fault(kMember, {kFlappingLink, 220ms, 10ms});
+  EXPECT_TRUE(cluster->wait_until([&] { return !cluster.has_duties(kMember); }, 10s));
+  EXPECT_EQ(format_demotion_cause(cluster.get_member(kMember)), "slow_link");
+  cluster->advance_clock(60s);
+  EXPECT_EQ(cluster.describe_evictions(), "");
 }
 
 TEST(GrayFailureTest, SlowCoordinatorReturnsAsADemotedMember) {
@@ -241,17 +253,19 @@ TEST(GrayFailureTest, SlowingAllNodes100TimesEvictsNobody) {
   EXPECT_EQ(cluster.describe_evictions(), "");
 }
 
-// Also covers the faults that are close to a threshold.
+TEST(GrayFailureTest, ClusterKeepsItsPromisesUnderRandomLoad) {
+  const SeedSelection selection(1, 8);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(run_gray_simulation(seed)) << "seed " << seed;
+  }
+}
+
 TEST(GrayFailureTest, RandomFaultStallsAndEvictsNoHealthyNode) {
   const SeedSelection selection(1, 24);
   for (const uint64_t seed : selection.get_seeds()) {
     LoadedCluster cluster({.node_count = 3 + (seed % 4), .seed = seed});
     Random& random = cluster->get_simulator().get_random();
-    const auto draw_duration = [&] {
-      return Duration(1ms) * (1 + random.generate_below(4800U >> (2 * random.generate_below(4))));
-    };
-    const auto kind = static_cast<GrayFaultKind>(random.generate_below(3));
-    const GrayFault fault{kind, draw_duration(), kind == kSlowDisk ? 0s : Duration(draw_duration() / 4)};
+    const GrayFault fault = draw_gray_fault(random);
     const size_t victim = random.generate_below(cluster->get_node_count());
     SCOPED_TRACE(fmt::format("seed {}: {}, with gaps of {} us, on node {}", seed,
                              format_fault({fault, 0}), fault.gap / 1us, victim));

@@ -4,6 +4,15 @@
 
 namespace rollfs {
 
+GrayFault draw_gray_fault(Random& random) {
+  const auto draw_duration = [&] {
+    const uint64_t limit_ms = 4800U >> (2 * random.generate_below(4));
+    return Duration(1ms * (1 + random.generate_below(limit_ms)));
+  };
+  const auto kind = static_cast<GrayFaultKind>(random.generate_below(3));
+  return {kind, draw_duration(), kind == GrayFaultKind::kSlowDisk ? 0s : draw_duration() / 4};
+}
+
 Task<> run_gray_fault(SimulatedCluster& cluster, size_t node_index, GrayFault fault) {
   const auto set_fault = [&](bool is_faulty) {
     SimulatedNode& node = cluster.get_node(node_index);

@@ -13,6 +13,9 @@ struct GrayFault {
   Duration gap{};       // Between two of the latter.
 };
 
+// Also returns faults that are close to a threshold.
+GrayFault draw_gray_fault(Random& random);
+
 // Applies `fault` to a node until the task is cancelled. Run it on the tool process.
 Task<> run_gray_fault(SimulatedCluster& cluster, size_t node_index, GrayFault fault);
 

@@ -32,7 +32,9 @@ def list_evictions(status: dict[str, Any]) -> dict[str, str]:
 
 def run_scenario() -> int:
     with Cluster(3) as cluster:
-        coordinator = [status["is_coordinator"] for status in cluster.wait_until_healthy()].index(True)
+        coordinator = [status["is_coordinator"] for status in cluster.wait_until_healthy()].index(
+            True
+        )
         slow_node = (coordinator + 1) % 3
         name = f"node-{slow_node}"
         cluster.inject_fault("slow-disk", "--node", slow_node, "--latency", "500ms")
