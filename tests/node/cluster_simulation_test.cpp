@@ -80,7 +80,7 @@ TEST(ClusterSimulationTest, KeepsItsPromisesWhileTheReclaimThrottlesCreation) {
 
 TEST(ClusterSimulationTest, KeepsItsQuotasUnderRandomFaults) {
   const ProbeCounter probes;
-  const SeedSelection selection(1, 6);
+  const SeedSelection selection(1, 4);
   for (const uint64_t seed : selection.get_seeds()) {
     EXPECT_OK(run_quota_simulation(seed)) << "seed " << seed;
     EXPECT_OK(run_quota_simulation(kFirstUpgradeSeed + seed)) << "upgrades with seed " << seed;

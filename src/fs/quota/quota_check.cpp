@@ -28,10 +28,10 @@ Task<Result<QuotaUsage>> scan_usage(const Volume& volume) {
 Task<Result<CheckedAccounts>> compare_accounts(const Volume& volume, QuotaManager& quotas) {
   CO_TRY(co_await quotas.wait_for_adoptions());
   const std::shared_ptr<const View> view = volume.view;
-  CO_TRY(co_await quotas.collect_usage());
+  CO_TRY(co_await quotas.collect_changes());
   QuotaAccounts earlier = CO_TRY(co_await read_all_quota_accounts(volume));
   const QuotaUsage usage = CO_TRY(co_await scan_usage(volume));
-  CO_TRY(co_await quotas.collect_usage());
+  CO_TRY(co_await quotas.collect_changes());
   const QuotaAccounts later = CO_TRY(co_await read_all_quota_accounts(volume));
   if (!std::ranges::equal(view->members, volume.view->members, {}, &Member::id, &Member::id)) {
     co_return make_error(EAGAIN, "the members changed during the check; repeat it");

@@ -85,14 +85,16 @@ void QuotaManager::start() {
 // What cannot be merged stays in the slot table, for its adopter.
 Task<> QuotaManager::stop() {
   tasks_.cancel_all();
-  const std::vector<QuotaKey> keys = ledger_.list_accounts();
+  std::vector<QuotaKey> keys = ledger_.list_accounts();
   for (const QuotaKey key : keys) {
     ledger_.set_lock_state(key, /*is_held=*/false);
   }
+  std::erase_if(keys, [this](QuotaKey key) { return !ledger_.needs_merge(key); });
   std::ignore = co_await merge_accounts(keys);
   is_stopped_ = true;
   limits_guard_ = {};
-  usage_guard_ = {};
+  usage_collection_.release_guard();
+  change_collection_.release_guard();
 }
 
 void QuotaManager::handle_conflict(LockName name, LockMode requested_mode) {
@@ -101,9 +103,8 @@ void QuotaManager::handle_conflict(LockName name, LockMode requested_mode) {
   }
   if (name == make_quota_lock_name(QuotaLock::kLimits)) {
     limits_guard_ = {};
-  } else if (name == make_quota_lock_name(QuotaLock::kUsage)) {
-    usage_guard_ = {};
-    usage_guard_released_.notify_all();
+  } else if (Collection* collection = find_collection(name)) {
+    collection->release_guard();
   }
 }
 
@@ -117,9 +118,8 @@ Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode /*gr
   }
   if (name == make_quota_lock_name(QuotaLock::kLimits)) {
     has_limits_ = false;
-  } else if (name == make_quota_lock_name(QuotaLock::kUsage)) {
-    co_await merge_until_successful(ledger_.list_accounts());
-    CO_TRY(co_await volume_.log.checkpoint());
+  } else if (const Collection* collection = find_collection(name)) {
+    CO_TRY(co_await answer_collection(*collection));
   } else if (name.number >= kFirstAccountLock) {
     const QuotaKey key = to_account_key(name);
     ledger_.set_lock_state(key, /*is_held=*/false);
@@ -290,6 +290,8 @@ Task<Result<>> QuotaManager::change_stored_limits(LimitsChange change_limits) {
 Task<Result<>> QuotaManager::change_limit(QuotaKey key, LimitsChange change_limits) {
   std::ignore = co_await wait_for_adoptions();  // A later adopter merges the share by itself.
   const LockGuard account_guard = CO_TRY(co_await recall_grants(key));
+  // The recall has merged an account that had a limit, and a new project has no usage.
+  const bool is_merged = ledger_.get_limits().contains(key) || key.type == QuotaType::kProject;
   {
     const Mutex::Guard mutex_guard = co_await limits_mutex_.lock();
     limits_guard_ = {};
@@ -298,13 +300,13 @@ Task<Result<>> QuotaManager::change_limit(QuotaKey key, LimitsChange change_limi
     CO_TRY(co_await change_stored_limits(std::move(change_limits)));
   }
   CO_TRY(co_await load_limits());
-  co_return co_await collect_usage();
+  co_return is_merged ? Result<>() : co_await collect_usage();
 }
 
 Task<Result<>> QuotaManager::correct_account(QuotaKey key, QuotaAmount difference) {
   const LockGuard guard = CO_TRY(co_await recall_grants(key));
   CO_TRY(co_await wait_for_adoptions());
-  CO_TRY(co_await collect_usage());
+  CO_TRY(co_await collect_usage());  // An adopter returns its grants.
   co_return co_await update_quota_accounts(volume_, space_, {key},
                                            [difference](QuotaKey, QuotaAccount& account) {
                                              account.used += difference;
@@ -312,29 +314,48 @@ Task<Result<>> QuotaManager::correct_account(QuotaKey key, QuotaAmount differenc
                                            });
 }
 
-Task<Result<>> QuotaManager::collect_usage() {
-  const Mutex::Guard mutex_guard = co_await usage_mutex_.lock();
-  usage_guard_ = {};
-  usage_guard_released_.notify_all();
-  const LockGuard guard = CO_TRY(co_await lock_exclusively(QuotaLock::kUsage));
-  // The next call must queue behind the requests with which the other nodes take the lock back.
-  volume_.locks.release_when_idle(make_quota_lock_name(QuotaLock::kUsage));
-  CO_TRY(co_await merge_accounts(ledger_.list_accounts()));
-  co_return co_await volume_.log.checkpoint();
+QuotaManager::Collection* QuotaManager::find_collection(LockName name) {
+  for (Collection* collection : {&usage_collection_, &change_collection_}) {
+    if (name == make_quota_lock_name(collection->lock)) {
+      return collection;
+    }
+  }
+  return nullptr;
 }
 
-Task<> QuotaManager::keep_usage_lock() {
+Task<Result<>> QuotaManager::run_collection(Collection& collection) {
+  const Mutex::Guard mutex_guard = co_await collection.mutex.lock();
+  collection.release_guard();
+  const LockGuard guard = CO_TRY(co_await lock_exclusively(collection.lock));
+  // The next call must queue behind the requests with which the other nodes take the lock back.
+  volume_.locks.release_when_idle(make_quota_lock_name(collection.lock));
+  co_return co_await answer_collection(collection);
+}
+
+Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
+  std::vector<QuotaKey> keys = ledger_.list_accounts();
+  if (collection.lock == QuotaLock::kUsage) {
+    std::erase_if(keys, [this](QuotaKey key) { return !ledger_.needs_merge(key); });
+  }
+  co_await merge_until_successful(std::move(keys));
+  if (collection.lock == QuotaLock::kChanges) {
+    CO_TRY(co_await volume_.log.checkpoint());
+  }
+  co_return {};
+}
+
+Task<> QuotaManager::keep_collection_lock(Collection& collection) {
   while (true) {
-    Mutex::Guard mutex_guard = co_await usage_mutex_.lock();
-    Result<LockGuard> guard = co_await volume_.locks.acquire(
-        make_quota_lock_name(QuotaLock::kUsage), LockMode::kProtectedRead);
+    Mutex::Guard mutex_guard = co_await collection.mutex.lock();
+    Result<LockGuard> guard = co_await volume_.locks.acquire(make_quota_lock_name(collection.lock),
+                                                             LockMode::kProtectedRead);
     if (!guard) {
       co_return;
     }
-    usage_guard_ = release_if_contended(std::move(*guard));
+    collection.guard = release_if_contended(std::move(*guard));
     mutex_guard.reset();
-    while (usage_guard_) {
-      co_await usage_guard_released_.wait();
+    while (collection.guard) {
+      co_await collection.guard_released.wait();
     }
   }
 }
@@ -410,7 +431,8 @@ Task<> QuotaManager::run_maintenance() {
   while (!volume_.has_format_2()) {
     co_await ledger_.get_work_queue().wait_until(loop.get_time() + kMinMergePeriod);
   }
-  tasks_.spawn(keep_usage_lock());
+  tasks_.spawn(keep_collection_lock(usage_collection_));
+  tasks_.spawn(keep_collection_lock(change_collection_));
   std::set<QuotaKey> fetched_keys;
   for (TimePoint period_end = loop.get_time();;) {
     const bool ends_period = loop.get_time() >= period_end;

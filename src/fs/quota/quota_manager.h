@@ -13,6 +13,7 @@ enum class QuotaLock : uint8_t {
   kUsage = 1,       // PR: the node may have usage that the quota table lacks.
   kRepair = 2,      // EX: the node corrects the accounts.
   kAssignment = 3,  // EX: the node moves a tree to another project.
+  kChanges = 4,     // PR: the node may have changed inodes that are not at home.
 };
 
 // Callers may hold any lock that precedes kQuota.
@@ -49,8 +50,10 @@ class QuotaManager : private LockHooks {
   // Applies a change that affects no limit but that of `key`. Returns once every node enforces it.
   Task<Result<>> change_limit(QuotaKey key, LimitsChange change_limits);
 
-  // Has every running node merge its usage, and write its inodes home.
-  Task<Result<>> collect_usage();
+  // Has every running node merge its usage.
+  Task<Result<>> collect_usage() { return run_collection(usage_collection_); }
+  // Also has them count the changes that have canceled each other, and write their inodes home.
+  Task<Result<>> collect_changes() { return run_collection(change_collection_); }
   // Returns once no failed node's share awaits its adoption, or fails with ETIMEDOUT.
   Task<Result<>> wait_for_adoptions();
   // Takes no lock. The usage of other nodes lags, unless collect_usage() has preceded it.
@@ -66,6 +69,19 @@ class QuotaManager : private LockHooks {
   struct MergeBatch {
     std::set<QuotaKey> keys;
     std::optional<Result<>> result;
+  };
+
+  // A lock that every node keeps in PR, so that a request for EX makes all of them merge.
+  struct Collection {
+    QuotaLock lock;
+    LockGuard guard;
+    Mutex mutex;  // Keeps `guard` from being taken again while a local call waits for EX.
+    WaitQueue guard_released;
+
+    void release_guard() {
+      guard = {};
+      guard_released.notify_all();
+    }
   };
 
   void handle_conflict(LockName name, LockMode requested_mode) override;
@@ -86,7 +102,11 @@ class QuotaManager : private LockHooks {
   Task<> merge_until_successful(std::vector<QuotaKey> keys);
   Task<> run_merger();
   Task<> run_maintenance();
-  Task<> keep_usage_lock();
+
+  Collection* find_collection(LockName name);
+  Task<Result<>> run_collection(Collection& collection);
+  Task<Result<>> answer_collection(const Collection& collection);
+  Task<> keep_collection_lock(Collection& collection);
 
   Volume& volume_;
   SpaceManager& space_;
@@ -98,13 +118,10 @@ class QuotaManager : private LockHooks {
   WaitQueue started_;
   bool has_limits_ = false;  // Those of the ledger are current.
   std::optional<ProjectAssignment> assignment_;
-  // Each keeps its guard from being taken again while a local call waits for EX.
   Mutex limits_mutex_;
-  Mutex usage_mutex_;
-  // They keep their locks from being evicted, until another node asks for them.
-  LockGuard limits_guard_;
-  LockGuard usage_guard_;
-  WaitQueue usage_guard_released_;
+  LockGuard limits_guard_;  // Keeps the lock from being evicted, until another node asks for it.
+  Collection usage_collection_{QuotaLock::kUsage};
+  Collection change_collection_{QuotaLock::kChanges};
   std::set<QuotaKey> locking_keys_;
 
   std::shared_ptr<MergeBatch> next_batch_;

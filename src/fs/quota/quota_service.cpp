@@ -147,20 +147,29 @@ Task<bool> QuotaService::try_collect_usage() {
       co_await run_with_timeout(volume_.get_loop(), kCollectionTimeout, quotas_.collect_usage());
 }
 
-Task<Result<std::string>> QuotaService::read_project_path(InodeId directory) {
-  if (const TimePoint now = volume_.get_loop().get_time(); now >= paths_expiry_) {
-    paths_.clear();
-    paths_expiry_ = now + kPathCacheDuration;
+Task<Result<>> QuotaService::load_path(InodeId directory) {
+  const Result<InodeFields> fields = co_await services_.inodes.read_fields(directory);
+  Result<std::string> path;
+  if (fields) {
+    path = co_await find_path(services_, fields->parent.number, directory.number);
   }
-  if (!paths_.contains(directory)) {
-    const Result<InodeFields> fields = co_await services_.inodes.read_fields(directory);
-    Result<std::string> path;
-    if (fields) {
-      path = co_await find_path(services_, fields->parent.number, directory.number);
+  paths_[directory] = {path.value_or(""), volume_.get_loop().get_time() + kPathCacheDuration};
+  co_return {};
+}
+
+// Loads all missing paths, but only a few expired ones, so that a poll stays short.
+Task<Result<>> QuotaService::load_paths() {
+  constexpr size_t kMaxConcurrentCount = 32;
+  std::vector<Task<Result<>>> loads;
+  for (const auto& [key, limit] : quotas_.get_ledger().get_limits()) {
+    const auto found = paths_.find(limit.directory);
+    if (key.type == QuotaType::kProject &&
+        (found == paths_.end() || (found->second.expiry < volume_.get_loop().get_time() &&
+                                   loads.size() < kMaxConcurrentCount))) {
+      loads.push_back(load_path(limit.directory));
     }
-    paths_[directory] = path.value_or("");
   }
-  co_return paths_.at(directory);
+  return run_all(volume_.get_loop(), std::move(loads), kMaxConcurrentCount);
 }
 
 Task<Result<QuotaReport>> QuotaService::make_report(QuotaKey key, QuotaAmount used) {
@@ -174,7 +183,11 @@ Task<Result<QuotaReport>> QuotaService::make_report(QuotaKey key, QuotaAmount us
   if (key.type == QuotaType::kProject) {
     const std::optional<ProjectAssignment>& assignment = quotas_.get_assignment();
     report.is_being_assigned = assignment && assignment->new_project == key.id;
-    report.path = CO_TRY(co_await read_project_path(limits.at(key).directory));
+    const InodeId directory = limits.at(key).directory;
+    if (!paths_.contains(directory)) {
+      CO_TRY(co_await load_path(directory));
+    }
+    report.path = paths_[directory].path;
   }
   co_return report;
 }
@@ -205,6 +218,7 @@ Task<Result<std::vector<QuotaReport>>> QuotaService::read_reports(bool includes_
   for (const auto& [key, limit] : quotas_.get_ledger().get_limits()) {
     keys.push_back(key);
   }
+  CO_TRY(co_await load_paths());
   const QuotaUsage usage = CO_TRY(co_await quotas_.read_usage(std::move(keys)));
   std::vector<QuotaReport> reports;
   for (const auto& [key, used] : usage) {

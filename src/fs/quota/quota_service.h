@@ -59,14 +59,19 @@ class QuotaService {
   Task<Result<SpaceUsage>> get_space_usage(InodeId id);
 
  private:
+  struct CachedPath {
+    std::string path;  // Empty if the directory has been removed.
+    TimePoint expiry;
+  };
+
   [[nodiscard]] Result<> check_format() const;
   Task<Result<std::pair<InodeId, InodeFields>>> read_directory_fields(QuotaTarget target);
   Task<Result<>> store_limit(QuotaKey key, InodeId directory, LimitChange change,
                              std::optional<ProjectAssignment> assignment);
   Task<Result<uint32_t>> choose_project_id();
   Task<Result<std::vector<QuotaKey>>> list_removed_projects();
-  // Returns an empty path if the directory has been removed.
-  Task<Result<std::string>> read_project_path(InodeId directory);
+  Task<Result<>> load_path(InodeId directory);
+  Task<Result<>> load_paths();
   Task<Result<QuotaReport>> make_report(QuotaKey key, QuotaAmount used);
 
   const NamespaceServices& services_;
@@ -74,8 +79,7 @@ class QuotaService {
   QuotaManager& quotas_;
   ProjectAssigner assigner_{services_};
   // Monitoring would otherwise take the locks of all ancestors at each poll.
-  std::map<InodeId, std::string> paths_;
-  TimePoint paths_expiry_;
+  std::map<InodeId, CachedPath> paths_;
 };
 
 }  // namespace rollfs

@@ -1,0 +1,57 @@
+"""On a full volume of format 2, appends to blocks that release 1.2.0 has preallocated succeed.
+
+So does a large overwrite afterward. --control keeps format 1, where they use up the reserve.
+"""
+
+import contextlib
+import ctypes
+import os
+import sys
+import time
+
+from fault_cluster import BINARY, KIB, MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+
+BLOCK_SIZE, FILE_COUNT, ROOT_CAPACITY, KEEP_SIZE = 4 * KIB, 700, 18, 1
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+def create_file_with_full_root(path: str) -> None:
+    with open(path, "wb") as file:
+        for index in range(ROOT_CAPACITY - 1):
+            os.posix_fallocate(file.fileno(), 2 * index * BLOCK_SIZE, BLOCK_SIZE)
+        size = file.truncate(2 * ROOT_CAPACITY * BLOCK_SIZE)
+        offset, length = ctypes.c_long(size), ctypes.c_long(2 * BLOCK_SIZE)
+        assert libc.fallocate(file.fileno(), KEEP_SIZE, offset, length) == 0
+
+
+def run_test() -> int:
+    options = ["--binary", os.environ["ROLLFS_1_2_0_BINARY"], "--disk-latency", "0us"]
+    with Cluster(1, "128M", options) as cluster:
+        paths = [cluster.get_path(0, str(index)) for index in range(FILE_COUNT)]
+        for path in paths:
+            create_file_with_full_root(path)
+        write_file(cluster.get_path(0, "plain"), b"a" * MIB)
+        cluster.control_node(0, "stop")
+        cluster.control_node(0, "start", "--binary", BINARY)
+        if "--control" not in sys.argv:
+            run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+            while cluster.wait_until_healthy()[0]["conversion_percent"] is not None:
+                time.sleep(0.2)
+        with open(cluster.get_path(0, "filler"), "wb", buffering=0) as filler:
+            for size in (MIB // 2, BLOCK_SIZE):
+                with contextlib.suppress(OSError):
+                    while True:
+                        filler.write(b"f" * size)
+        try:
+            for path in paths:
+                write_file(path, b"b", "ab")
+            write_file(cluster.get_path(0, "plain"), b"b" * MIB, "r+b")
+        except OSError as error:
+            print(f"expected no error, actual {error}")
+            return 1
+    assert cluster.fsck_result is not None
+    return int(cluster.fsck_result.returncode != 0)
+
+
+if __name__ == "__main__":
+    exit_with_verdict(run_test)
