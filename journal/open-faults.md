@@ -244,7 +244,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
-- **Soft quotas**, and `quota get` for an unprivileged user.
+- **Soft quotas.**
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).

@@ -101,7 +101,8 @@ TEST_F(AccessControlTest, RefusesEveryControlCommandOfAnotherUser) {
     GTEST_SKIP() << "only root can act as another user";
   }
   const Path mountpoint = get_path(victim_index_);
-  // The user is checked before the request is read, so the last name stands for any new command.
+  // Only a public command is dispatched for another user, so the last name stands for any new
+  // command.
   for (const char* command :
        {"status", "inspect", "filter_peers", "upgrade_status", "upgrade_node", "upgrade_finalize",
         "upgrade_rollback", "forget_node", "evict_node", "grow", "unknown"}) {

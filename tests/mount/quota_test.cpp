@@ -3,7 +3,9 @@
 #include <sys/statvfs.h>
 
 #include "mount/cluster_fixture.h"
+#include "mount/locking_process.h"
 #include "mount/other_user.h"
+#include "node/control/control_client.h"
 
 namespace rollfs {
 namespace {
@@ -84,6 +86,25 @@ TEST_F(QuotaCommandTest, UserCannotEscapeALimit) {
     EXPECT_EQ(get_write_error(scratch, 4 * kKiB), EDQUOT);
   });
   EXPECT_EQ(get_attributes(inside).st_blocks * 512, 8 * kKiB);
+}
+
+TEST_F(QuotaCommandTest, UserCanOnlyReadItsOwnQuota) {
+  ASSERT_TRUE(start_cluster(1));
+  ASSERT_TRUE(has_succeeded(run_quota("set", fmt::format("--user {} --inodes 5", kUser))));
+  const auto call_as_user = [&](const char* command, const char* type, uint32_t id) {
+    const LockingProcess caller([&] {
+      const Json request{{"command", command}, {"type", type}, {"id", id}, {"inode_count", 9}};
+      return ::setuid(kUser) != 0 ? errno : get_error_code(call_daemon(get_path(0), request));
+    });
+    return caller.wait_for_result();
+  };
+  EXPECT_EQ(call_as_user("quota_get", "user", kUser), 0);
+  EXPECT_EQ(call_as_user("quota_get", "user", 0), EACCES);
+  EXPECT_EQ(call_as_user("quota_get", "group", kUser), EACCES);
+  for (const char* command : {"quota_set", "quota_delete", "quota_list", "quota_check"}) {
+    EXPECT_EQ(call_as_user(command, "user", kUser), EACCES) << command;
+  }
+  EXPECT_EQ(Json::parse(run_quota("list", "--json").output)["quotas"][0]["max_inodes"], 5);
 }
 
 TEST_F(QuotaCommandTest, NamesTheCauseOfInvalidInput) {

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/rate_limit.h"
+#include "base/scope_exit.h"
 #include "node/control/control_protocol.h"
 #include "node/control/control_socket.h"
 #include "runtime/combinators.h"
@@ -19,11 +20,14 @@ constexpr size_t kMaxClientCount = 64;
 // Limits the transfer of the request and of the response, but not the handler.
 constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr size_t kMaxPublicClientCount = 8;
+constexpr size_t kMaxPublicRequestSize = 256;
+constexpr Duration kPublicRequestTimeout = 2s;
 
-Task<Result<std::string>> receive_request(int socket, DescriptorWatch& watch) {
+Task<Result<std::string>> receive_request(int socket, DescriptorWatch& watch, size_t max_size) {
   std::string request;
   std::array<char, 4 * kKiB> buffer{};
-  while (request.size() <= kMaxControlMessageSize) {
+  while (request.size() <= max_size) {
     const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
     if (size == 0) {
       co_return request;
@@ -36,7 +40,7 @@ Task<Result<std::string>> receive_request(int socket, DescriptorWatch& watch) {
       co_return make_system_error("cannot receive the request");
     }
   }
-  co_return make_error(EMSGSIZE, "the request exceeds {} bytes", kMaxControlMessageSize);
+  co_return make_error(EMSGSIZE, "the request exceeds {} bytes", max_size);
 }
 
 Task<Result<>> send_response(int socket, DescriptorWatch& watch, std::string_view response) {
@@ -91,7 +95,9 @@ class SocketControlServer final : public ControlServer {
     }
   }
 
-  [[nodiscard]] size_t get_client_count() const override { return clients_.get_task_count(); }
+  [[nodiscard]] size_t get_client_count() const override {
+    return clients_.get_task_count() - public_client_count_;
+  }
 
   void adopt_client(FileDescriptor connection, Task<Result<Json>> handler) override {
     clients_.spawn(serve_client(std::move(connection), std::move(handler)));
@@ -135,16 +141,45 @@ class SocketControlServer final : public ControlServer {
                                         send_response(socket, *watch, response));
   }
 
+  Task<Result<Json>> receive_message(int socket, DescriptorWatch& watch, size_t max_size,
+                                     Duration timeout) {
+    co_return parse_control_message(CO_TRY(
+        co_await run_with_timeout(loop_, timeout, receive_request(socket, watch, max_size))));
+  }
+
+  // Returns nothing for any other request. Such clients occupy only a few connections, briefly.
+  Task<std::optional<Result<Json>>> execute_public_request(int socket, DescriptorWatch& watch) {
+    const Result<uid_t> user_id = get_peer_user_id(socket);
+    if (!user_id || public_client_count_ == kMaxPublicClientCount) {
+      co_return std::nullopt;
+    }
+    ++public_client_count_;
+    const ScopeExit end_request([this] { --public_client_count_; });
+    Json message =
+        (co_await receive_message(socket, watch, kMaxPublicRequestSize, kPublicRequestTimeout))
+            .value_or(Json());
+    const auto command = commands_.find(make_public_command_name(
+        get_control_argument<std::string>(message, "command").value_or("")));
+    if (command == commands_.end()) {
+      co_return std::nullopt;
+    }
+    co_return co_await command->second(
+        {.message = std::move(message), .user_id = *user_id, .connection = socket});
+  }
+
   Task<Result<Json>> execute_request(int socket, DescriptorWatch& watch) {
-    // An unauthorized client is answered at once, so that it cannot occupy a connection.
     const Result<uid_t> authorization = authorize_client(socket);
-    if (!authorization && refusal_log_limit_.try_acquire(loop_.get_time())) {
-      log_warning("refused a control connection: {}", authorization.error().message);
+    if (!authorization) {
+      if (std::optional<Result<Json>> result = co_await execute_public_request(socket, watch)) {
+        co_return std::move(*result);
+      }
+      if (refusal_log_limit_.try_acquire(loop_.get_time())) {
+        log_warning("refused a control connection: {}", authorization.error().message);
+      }
     }
     const uid_t user_id = CO_TRY(authorization);
-    const std::string text =
-        CO_TRY(co_await run_with_timeout(loop_, kTransferTimeout, receive_request(socket, watch)));
-    Json message = CO_TRY(parse_control_message(text));
+    Json message =
+        CO_TRY(co_await receive_message(socket, watch, kMaxControlMessageSize, kTransferTimeout));
     const auto name = CO_TRY(get_control_argument<std::string>(message, "command"));
     const auto command = commands_.find(name);
     if (command == commands_.end()) {
@@ -159,6 +194,7 @@ class SocketControlServer final : public ControlServer {
   ControlCommandTable commands_;
   FileDescriptor listener_;
   std::unique_ptr<DescriptorWatch> watch_;
+  size_t public_client_count_ = 0;
   RateLimit refusal_log_limit_{10s, 4};
   TaskScope clients_;
   TaskScope acceptor_;

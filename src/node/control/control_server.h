@@ -12,7 +12,7 @@ namespace rollfs {
 
 struct ControlRequest {
   nlohmann::json message;  // Read it with get_control_argument(), which does not throw.
-  uid_t user_id = 0;       // Root, or the user that the daemon runs as.
+  uid_t user_id = 0;       // Root or the daemon's user, except in a public command.
   int connection = -1;     // The client's socket, which the server owns.
 };
 
@@ -21,8 +21,13 @@ struct ControlRequest {
 using ControlHandler = std::function<Task<Result<nlohmann::json>>(ControlRequest)>;
 using ControlCommandTable = std::map<std::string, ControlHandler, std::less<>>;
 
+// The name in the table under which a command serves all other users.
+inline std::string make_public_command_name(std::string_view name) {
+  return "public:" + std::string(name);
+}
+
 // Answers the requests of node/control/control_client.h until it is destroyed. It serves only root
-// and the user that the daemon runs as.
+// and the user that the daemon runs as, apart from the public commands.
 class ControlServer {
  public:
   // `listener` comes from open_control_listener(), in this process or in a predecessor.
@@ -35,7 +40,7 @@ class ControlServer {
   // While the server is not accepting, new clients wait in the backlog of the listener, and
   // accepted clients are still served. A handler may call it.
   virtual void set_accepting(bool is_accepting) = 0;
-  // Returns the number of accepted clients that have not been answered.
+  // Returns the number of accepted clients that have not been answered, without other users.
   [[nodiscard]] virtual size_t get_client_count() const = 0;
   // Sends the result of `handler` on `connection`, whose request a predecessor process has read.
   virtual void adopt_client(FileDescriptor connection, Task<Result<nlohmann::json>> handler) = 0;

@@ -130,9 +130,20 @@ Task<Result<Json>> run_handler(Node& node, QuotaHandler handler, ControlRequest 
   co_return output;
 }
 
+Task<Result<Json>> handle_own_quota(Node& node, ControlRequest request) {
+  const QuotaTarget target = TRY(decode_target(request.message));
+  if (target.type != QuotaType::kUser || target.id != request.user_id) {
+    return make_error(EACCES, "user {} may read only its own quota; `df` shows that of a directory",
+                      request.user_id);
+  }
+  return run_handler(node, handle_get, std::move(request));
+}
+
 }  // namespace
 
 void add_quota_commands(ControlCommandTable& commands, Node& node) {
+  commands.emplace(make_public_command_name(kQuotaGetCommand),
+                   std::bind_front(handle_own_quota, std::ref(node)));
   for (const auto& [name, handler] : {std::pair(kQuotaSetCommand, &handle_set),
                                       {kQuotaGetCommand, handle_get},
                                       {kQuotaDeleteCommand, handle_delete},
