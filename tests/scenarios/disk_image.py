@@ -51,7 +51,11 @@ class Layout:
             + self.record_count * SECTOR_SIZE
             + block_count * BLOCK_SIZE
         )
-        start = LOG_OFFSET + slot_count * (log_size + table_size)
+        spare_size = int.from_bytes(access_image(cluster, 216, 8), "little")
+        start = LOG_OFFSET + slot_count * (log_size + table_size) + spare_size
+        # Otherwise a scenario could pass because it damages the wrong sector.
+        stated_offset = int.from_bytes(access_image(cluster, start + 16, 8), "little")
+        assert stated_offset == start, f"no group header is at offset {start}"
         self.group_offsets = [start + group * group_size for group in range(group_count)]
 
     def get_record_offset(self, number: int) -> int:

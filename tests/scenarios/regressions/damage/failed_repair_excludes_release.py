@@ -4,9 +4,9 @@ Needs ROLLFS_1_2_1_BINARY. --control leaves enough free inodes for the repair.
 
 import contextlib
 import os
-import struct
 import sys
 
+from disk_image import Layout
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
@@ -25,20 +25,8 @@ def access_image(cluster: Cluster, offset: int, size: int, data: bytes = b"") ->
         return os.pread(stripe.fileno(), size, stripe_offset)
 
 
-def get_record_offset(cluster: Cluster, number: int) -> int:
-    """Follows the layout of docs/disk-format.md for a small volume with sectors of 512 bytes."""
-    slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
-        "<I5Q", access_image(cluster, 100, 44)
-    )
-    table_start = -(-(1 + -(-record_count // 3840) + -(-block_count // 3840)) // 8) * 4096
-    group_size = table_start + record_count * 512 + block_count * 4096
-    group, index = divmod(number, record_count)
-    first_group_offset = 2 * MIB + slot_count * (log_size + table_size)
-    return int(first_group_offset + group * group_size + table_start + index * 512)
-
-
 def damage_record(cluster: Cluster, number: int) -> None:
-    access_image(cluster, get_record_offset(cluster, number) + 80, 8, b"damaged!")
+    access_image(cluster, Layout(cluster).get_record_offset(number) + 80, 8, b"damaged!")
 
 
 def run_scenario() -> int:

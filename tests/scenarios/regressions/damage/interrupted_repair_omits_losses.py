@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 
+from disk_image import Layout
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
@@ -26,23 +27,6 @@ def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -
         if data:
             os.pwrite(stripe.fileno(), data, chunk // 31 * 4 * MIB + chunk_offset)
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
-
-
-def get_record_offset(cluster: Cluster, number: int) -> int:
-    """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
-    slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
-        "<I5Q", access_image(cluster, 100, 44)
-    )
-    table_start = -(-(1 + -(-record_count // 3840) + -(-block_count // 3840)) // 8) * 4096
-    group_size = table_start + record_count * 512 + block_count * 4096
-    group, index = divmod(number, record_count)
-    return (
-        2 * MIB
-        + slot_count * (log_size + table_size)
-        + group * group_size
-        + table_start
-        + index * 512
-    )
 
 
 def repair_twice(cluster: Cluster, url: str, inode_offset: int) -> str:
@@ -76,7 +60,7 @@ def run_scenario() -> int:
         expected, inode_number = read_file(path), os.stat(path).st_ino
         run_rollfs("cluster", "down", cluster.directory)
 
-        inode_offset = get_record_offset(cluster, inode_number)
+        inode_offset = Layout(cluster).get_record_offset(inode_number)
         level, _, _, _, child_block = struct.unpack(
             "<HHQIQ", access_image(cluster, inode_offset + ROOT_OFFSET, 24)
         )

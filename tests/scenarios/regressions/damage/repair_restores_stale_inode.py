@@ -7,11 +7,11 @@ of killing it, so that its log is closed.
 """
 
 import os
-import struct
 import subprocess
 import sys
 import time
 
+from disk_image import Layout
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 IS_CONTROL = "--control" in sys.argv
@@ -29,23 +29,6 @@ def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -
         if data:
             os.pwrite(stripe.fileno(), data, chunk // 31 * 4 * MIB + chunk_offset)
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
-
-
-def get_record_offset(cluster: Cluster, number: int) -> int:
-    """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
-    slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
-        "<I5Q", access_image(cluster, 100, 44)
-    )
-    table_start = -(-(1 + -(-record_count // 3840) + -(-block_count // 3840)) // 8) * 4096
-    group_size = table_start + record_count * 512 + block_count * 4096
-    group, index = divmod(number, record_count)
-    return (
-        2 * MIB
-        + slot_count * (log_size + table_size)
-        + group * group_size
-        + table_start
-        + index * 512
-    )
 
 
 def repair_image(cluster: Cluster) -> subprocess.CompletedProcess[str]:
@@ -85,7 +68,7 @@ def run_scenario() -> int:
         cluster.control_node(0, "stop" if IS_CONTROL else "kill")
         run_rollfs("cluster", "down", cluster.directory)
 
-        offset = get_record_offset(cluster, inode_number) + 80
+        offset = Layout(cluster).get_record_offset(inode_number) + 80
         access_image(cluster, offset, 1, bytes([access_image(cluster, offset, 1)[0] ^ 1]))
         report = repair_image(cluster)
         print(report, end="")

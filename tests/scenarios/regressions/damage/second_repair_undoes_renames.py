@@ -9,10 +9,10 @@ repair merges the abandoned buckets of the first one, so old names return and ne
 import contextlib
 import os
 import shutil
-import struct
 import subprocess
 import sys
 
+from disk_image import Layout
 from fault_cluster import (
     BINARY,
     MIB,
@@ -31,23 +31,6 @@ def access_image(cluster: Cluster, offset: int, size: int, data: bytes = None) -
         if data:
             os.pwrite(stripe.fileno(), data, chunk // 31 * 4 * MIB + chunk_offset)
         return os.pread(stripe.fileno(), size, chunk // 31 * 4 * MIB + chunk_offset)
-
-
-def get_record_offset(cluster: Cluster, number: int) -> int:
-    """Follows the layout of docs/disk-format.md for sectors of 512 bytes."""
-    slot_count, log_size, table_size, _, record_count, block_count = struct.unpack(
-        "<I5Q", access_image(cluster, 100, 44)
-    )
-    table_start = -(-(1 + -(-record_count // 3840) + -(-block_count // 3840)) // 8) * 4096
-    group_size = table_start + record_count * 512 + block_count * 4096
-    group, index = divmod(number, record_count)
-    return (
-        2 * MIB
-        + slot_count * (log_size + table_size)
-        + group * group_size
-        + table_start
-        + index * 512
-    )
 
 
 def repair_image(cluster: Cluster) -> subprocess.CompletedProcess[str]:
@@ -103,7 +86,7 @@ def run_scenario() -> int:
         for index in range(20):
             os.unlink(f"{root}/filler/{index}")
         run_rollfs("cluster", "down", cluster.directory)
-        access_image(cluster, get_record_offset(cluster, damaged_inode) + 80, 8, b"damaged!")
+        access_image(cluster, Layout(cluster).get_record_offset(damaged_inode) + 80, 8, b"damaged!")
         first_status = repair_image(cluster)
 
         run_rollfs("cluster", "up", cluster.directory, "--nodes", 1)
