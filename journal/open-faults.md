@@ -59,6 +59,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
   reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
   So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
+- A new daemon does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
@@ -78,8 +79,10 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
-  after such an early end and a late write; the cause was not traced further. Releasing the largest redirections first would keep the small ones.
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
+  Overwrites failed after three or four kills. A node was killed 0.1 s after it had closed an orphan of 24 MiB: 60 s later `statfs` counted that space, but none of it could be allocated, against P3.
+  All of it could after a kill before the close, or 2 s after it (simulator, one run each).
+- Simulator seed 1199 once stalled for 30.2 s on a nearly full volume across two failures, and then gave `ENOSPC`. Not traced.
 - A replay waits for every member, and for up to an hour if the spare space is exhausted. The logs of failed nodes that name some 9,000 scattered sectors suffice, or 3 MiB of sectors on a small, converted volume.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
   100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth and the
@@ -102,7 +105,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Names and permissions
 
--
 - Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins.
 - Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
 - An untraced caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
@@ -115,9 +117,10 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an untraced `fallocate` or copy has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
-- In races, `link` can give a [false `ENOENT`](bugs/link_of_replaced_name_enoent.md), and the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
+- `check_moved_inode()` answers some revalidations of hard links with `EINTR`, to keep the mounts on their dentries. The kernel hides the call, but does not force that error.
+- In races, the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
 - `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its node is evicted or upgraded between its lookups, and another node removes its cached source and adds the target meanwhile.
-- The `link` of a name that keeps being replaced fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers.
+- The `link` of a name that [keeps being replaced](bugs/link_of_replaced_name_enoent.md) fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers, against 0.25% on ext4.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
   ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
@@ -131,6 +134,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
 - If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
 - Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
+  The kernel forces that while the rename waits for its locks. The lookup could wait for one whose request has arrived, but does not.
 - One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
@@ -185,6 +189,8 @@ Tester models reported these on a development version whose commits are lost. Th
 - No timer enforces the 30 s. A stuck lock holder that keeps its heartbeat is never evicted, nor is a node whose link failures each last under 2.5 s.
   A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
   calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
+- A [pause of the disk](bugs/stall_across_disk_pause.md) that began 6 s after an isolation stalled a read for 29.5 s if it lasted 20 s, and for 34.5 s if it lasted 25 s (one run each).
+  A kill during a pause of 28 s gave 28.9 s in three runs on saturated CPUs, and 30.6 s in one, which was not traced.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost.
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
@@ -273,6 +279,10 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
   `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
+- No test bounds the whole stall of an isolation that overlaps a pause of the disk. `RepeatedFailureTest` no longer bounds a failure right after the repair of a link.
+- `SpaceTest.Pool*` and `FullVolumeOverwriteTest.CrashLeavesAWholeWriteAndReturnsTheBorrowedBlocks` pass only because they end the quarantine as an operator would.
+- The simulator's clients take `EDQUOT` and `ENOSPC` for one error. The chaos verdict counts demotions of healthy nodes, but accepts them.
+- No test shows the `ENOENT` of `link` that the kernel forces. Since the encryption, `MixedVersionTest` does not check that frames have protocol 1.3 after `finalize`.
 - No test reaches the wait for the thread of a killed worker, or that of the first `open` for a `stat`.
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
 - The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
