@@ -142,6 +142,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Beside remote truncations and appends, about 1% of `sendfile` calls return [zeros](cached-size.md#what-remains), more than in 1.2.1.
   With extending truncations too, a page gives `SIGBUS` or `EIO` in 2 of 55 runs (`extension_fails_page_read`). This is new in 1.3.0.
   One hang of `mixed_size_changes_deadlock`, before its last fix, was not traced.
+- Without a lease, an append can also give `EIO` behind a `copy_file_range` that extends nothing. The daemon treats the size as unstable during every copy, but the kernel only during an extending one (from the source).
 - Without root, `sendfile` can [stall](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
 - The signal for lost stores also [kills a process](bugs/lease_loss_kills_reader.md) that is unmapping a read-only mapping of an `O_RDWR` descriptor.
 - A node whose daemon does not run inflates no size. Without a lease, a `SEEK_END` lock uses the last size seen.
