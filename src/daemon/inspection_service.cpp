@@ -132,7 +132,7 @@ Task<Result<Json>> InspectionService::answer_query(Json query) {
   if (const auto handler = added_queries_.find(name); handler != added_queries_.end()) {
     co_return co_await handler->second(std::move(query));
   }
-  co_return make_error(EOPNOTSUPP, "unknown query '{}'", name);
+  co_return make_error(EOPNOTSUPP, "{} '{}'", kUnknownQueryMessage, name);
 }
 
 Json InspectionService::report_activity(const Json& query) {
