@@ -165,6 +165,17 @@ TEST_P(QuotaTest, WritersStopExactlyAtTheLimitWhileNodesFailAndUpgrade) {
   EXPECT_EQ(count_wrong_accounts(), 0);
 }
 
+TEST_P(QuotaTest, RecallWaitsForTheAdopterOfAGrant) {
+  start_with_limit({.block_count = 200});
+  ASSERT_OK(get_node(2).write_file("/show/first", "x"));
+  SimulatedNode& writer = get_node(GetParam() % 2);
+  const InodeId id = require_value(writer.create_file("/show/second"));
+  get_node(1 - (GetParam() % 2))
+      .set_write_delay({cluster_->get_superblock().get_group_offset(0), 500ms});
+  get_node(2).kill();
+  EXPECT_OK(writer.append_data(id, make_blocks(199)));
+}
+
 TEST_P(QuotaTest, PowerLossAtAnyTimeKeepsTheCountersExact) {
   constexpr int64_t kLimit = 600;
   start_with_limit({.block_count = kLimit}, 2);

@@ -233,6 +233,7 @@ class ClusterSimulation {
   Duration start_load(bool has_orphan_batch) {
     if (has_orphan_batch) {
       add_event("orphan batch");
+      const ProbeCounter probes;
       cluster_.get_node(0).set_write_delay(
           {cluster_.get_superblock().get_group_offset(0), kMaxHomeWriteDelay});
       workload_.request_orphan_batch();
@@ -240,6 +241,8 @@ class ClusterSimulation {
       wait_for_state(FaultTrigger::kFullLog);
       if (configuration_.orphan_batch_size == kOrphanCountToFillTable) {
         cluster_.get_node(0).set_write_delay({});
+        cluster_.wait_until([&] { return probes.get_count("fs.slot_table_extended") > 0; },
+                            kTriggerTimeout);
         simulator_.run_for(Duration(generate_below(Duration(8s).count())));
       }
     } else {

@@ -177,7 +177,7 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
                                                QuotaAmount amount) {
   ledger_.add_demand(key, amount);
   const ScopeExit end_demand([&] { ledger_.add_demand(key, -amount); });
-  const TimePoint start_time = volume_.get_loop().get_time();
+  std::optional<TimePoint> recall_time;  // The first recall can wait for a whole recovery.
   for (LockMode mode = LockMode::kProtectedRead;;) {
     LockGuard guard = CO_TRY(co_await lock_account(key, mode));
     const QuotaAccount stored = CO_TRY(co_await read_accounts({key})).at(key);
@@ -197,7 +197,9 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
       continue;
     }
     // Every running node has returned its grant, so any other belongs to a failed one.
-    const Duration elapsed = volume_.get_loop().get_time() - start_time;
+    const TimePoint now = volume_.get_loop().get_time();
+    recall_time = recall_time.value_or(now);
+    const Duration elapsed = now - *recall_time;
     const bool awaits_adoption =
         !ledger_.get_foreign_grants(key, stored).is_zero() && elapsed < kAdoptionTimeout;
     if (!awaits_adoption && (!(is_available || is_reclaiming_()) || elapsed >= kReclaimTimeout)) {
