@@ -162,7 +162,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
-  A directory that moves twice during an assignment whose node then fails can keep files in the wrong project.
+  A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
+  `RENAME_EXCHANGE` between two projects needs room for each file before it frees the other. The capacity of the main job with quotas was not measured, nor was that job on more than 24 nodes.
 
 ### Reports whose scripts are lost
 
@@ -251,7 +252,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
-- **Soft quotas.**
+- **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).

@@ -28,7 +28,14 @@ No operation can therefore forget one, and the conversion of an inode is its fir
 - **`check` rewrites no inode.** The design's alternating flag would take 2 hours for 40 million files. A lock-free scan takes about a minute, but cannot compare an account that changes meanwhile.
 - **During an assignment, its two projects count as one.** Otherwise a rename within the tree gives a false `EXDEV` when only one of its directories is marked.
 
-## Found while writing the tests
+## Measured
+
+A scratch file on 4 nodes took 4.12 disk commands before quotas, 4.17 with their counters, and 4.20 with 201 limits (one run each).
+
+At first, `get`, `set` and `check` shared one collection, in which each node merged every account that it had used and wrote a checkpoint. Under load, 150 `set` commands took 35 s, and a scratch file
+10.7 disk commands meanwhile. With a second lock for `check`, 201 take 13 s. The prefetch of grants is from a calculation: 64 nodes and 200 directories would need 12,800 merges under one lock.
+
+## Found by reading
 
 - An adopter moved slot entries in batches of 256. It could return a grant before it had the delta, so the same blocks would be granted again. A share now moves in one step.
 - The write-back of cached data in several runs counted the first runs twice until the last.
