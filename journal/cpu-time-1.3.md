@@ -50,6 +50,16 @@ setup, and the kernel caches no name of a shared directory. A trial needs a long
 | The stand-in takes the arrival time of a command from `SO_TIMESTAMPNS`, and sleeps until one is due (`ed45e75`) | Large: 1,563 us against 1,553 without it. A create and unlink took 3.4 ms instead of 3.0, probably because commands in one read share the last timestamp |
 | `SCHED_IDLE` for the daemons, so that Linux wakes their callers on their CPU | Small: 965 us (912-1,043), against 952 with `SCHED_BATCH` |
 
+These alternated in one small run at 8,000/s without profiles, against 1,178 us (1,127-1,260). A large run at 17,000/s lost 3.5 cores to its host, fell behind, and resolved none of them.
+
+| Attempt | Result, us |
+|---|---|
+| The daemon sleeps for 40 to 90 us before it waits for events | 1,324 (1,207-1,362) |
+| `TCP_QUICKACK` off before each read from a peer, so that the reply carries the acknowledgement | 1,205 (1,153-1,299) |
+| Reno instead of BBR | 1,211 (1,109-1,251) |
+| One spare buffer of each size up to 128 KiB in front of `malloc` | 1,188 (1,132-1,251) |
+| `SCHED_BATCH` for the stand-in too | 1,242 (1,097-1,247) |
+
 Rejected without a trial:
 
 - **io_uring for the loop.** Entering the kernel is about 1% of the profile, and batching removes no wakeup.
