@@ -52,6 +52,8 @@ created. With `default_permissions`, `fuse_permission` then fetches expired attr
   lets the threads of one node share commits in a directory of their own.
 - The first design had no receipt: an absent inode meant a lost commit. But another node can remove and free the file during an eviction, and the kernel would then create it twice.
   Each CREATE without an attribute timeout already had that race, so they all keep their receipt now.
+- The first scenario for that race passed without the receipt, because the grace period kept the file. Once it waited, the file was still created twice: the size that the fenced node had
+  inflated could not be lowered, which turned the reply into `ESTALE`. The simulator has no such size.
 - The GETATTR is one more request, so it is used only after another thread has taken the lock within 2 ms of its release.
 - An entry timeout of 0 would hide the name from `O_PATH` too, but costs each unlink a LOOKUP under the lock.
 

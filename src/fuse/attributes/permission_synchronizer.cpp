@@ -74,6 +74,7 @@ bool PermissionSynchronizer::needs_preparation(const PendingRequest& request,
            inode.metadata.attributes.is_inherited();
   }
   return request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
+         !reply->has_outdated_size &&
          !get_tracker(request.header.nodeid)
               .has_stored_permissions(std::get<fuse_attr_out>(reply->body).attr);
 }

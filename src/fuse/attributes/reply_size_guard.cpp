@@ -161,7 +161,10 @@ bool ReplySizeGuard::needs_preparation(const Request& request, const Result<Repl
     case SizeUse::kReadsPages:
       return true;
     case SizeUse::kReports:
-      return reports_larger_size(request, *reply) || reports_smaller_size(request, *reply);
+      // Only the GETATTR that confirms a creation reports a freed file.
+      return (request.header.opcode != FUSE_GETATTR ||
+              table_.get_inode(request.header.nodeid).has_reference) &&
+             (reports_larger_size(request, *reply) || reports_smaller_size(request, *reply));
     case SizeUse::kSets:
       return !can_set_size(request, *reply);
     case SizeUse::kExtends:

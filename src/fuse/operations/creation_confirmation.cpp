@@ -39,12 +39,14 @@ Task<Result<Reply>> Operations::confirm_creation(Request& request, ChangeReceipt
     co_return reply;
   }
   // Another node has removed the file. After ESTALE, the kernel would create it a second time.
+  // It discards this reply, for which no size or permissions are prepared.
   count_probe("fuse.freed_creation_confirmed");
   const Attributes file{.id = receipt.inode,
                         .mode = S_IFREG,
                         .user_id = request.header.uid,
                         .group_id = request.header.gid};
-  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(file)}};
+  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(file)},
+                  .has_outdated_size = true};
 }
 
 }  // namespace rollfs

@@ -104,6 +104,10 @@ def check_remote_removal(cluster: Cluster) -> bool:
     time.sleep(0.2)
     cluster.control_node(0, "pause")
     was_durable = get_outcome(os.unlink, cluster.get_path(1, name)) == "success"
+    deadline = get_time() + CALL_TIMEOUT_S
+    while (cluster.get_status(1) or {}).get("orphan_count") != 0:
+        assert get_time() < deadline, f"{name} was not freed within {CALL_TIMEOUT_S} s"
+        time.sleep(0.5)
     cluster.inject_fault("heal")
     actual = creation.result(CALL_TIMEOUT_S), os.path.exists(cluster.get_path(1, name))
     return check_outcomes(f"removal, {was_durable=}", ("success", not was_durable), actual)
