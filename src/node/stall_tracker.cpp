@@ -13,6 +13,9 @@ constexpr Duration kLongWait = 1s;
 constexpr Duration kMaxAbsence = 5s;
 // An operation that issues command after command leaves the node idle in fewer samples.
 constexpr int kMinIdlePercent = 25;
+// So does a heavy load. From this time on, only an eviction keeps the stall within 30 s.
+constexpr Duration kOverdueTime = 22s;
+constexpr int kMinOverdueIdlePercent = 3;
 
 // In the order of acquisition. Locks of the other types are held for long by design.
 constexpr auto kObligationTypes = std::to_array(
@@ -36,7 +39,8 @@ void add_key(std::vector<WaitKey>& keys, LockName name) {
 }  // namespace
 
 Duration StallTracker::Obligation::get_local_stall() const {
-  return absence == 0s && 100 * idle_time >= kMinIdlePercent * unexcused_time ? unexcused_time : 0s;
+  const int min_percent = unexcused_time < kOverdueTime ? kMinIdlePercent : kMinOverdueIdlePercent;
+  return absence == 0s && 100 * idle_time >= min_percent * unexcused_time ? unexcused_time : 0s;
 }
 
 void StallTracker::record_sample(const WaitSnapshot& waits, Activity activity, Duration elapsed) {

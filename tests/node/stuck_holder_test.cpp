@@ -94,7 +94,14 @@ class StuckHolderTest : public testing::Test, private LockHooks {
   Task<> read_disk_for(size_t index, Duration duration) {
     BlockDevice& disk = get_incarnation(index).get_membership().get_volume_disk();
     for (const Duration end_time = get_time() + duration; get_time() < end_time;) {
-      EXPECT_OK(co_await disk.read(0, kBlockSize));
+      std::ignore = co_await disk.read(0, kBlockSize);
+    }
+  }
+
+  Task<> keep_disk_mostly_busy(size_t index) {
+    while (true) {
+      co_await read_disk_for(index, 90ms);
+      co_await sleep_on_node(index, 10ms);
     }
   }
 
@@ -183,6 +190,15 @@ TEST_F(StuckHolderTest, LiveUpgradeDoesNotResetTheTime) {
   ASSERT_TRUE(cluster_.wait_until([&] { return upgrade && *upgrade; }, 1s));
   ASSERT_OK(get_node(kCoordinator).upgrade());
   EXPECT_TRUE(wait_for_grant(10s));
+  EXPECT_EQ(describe_evictions(), "node3 stuck;");
+}
+
+TEST_F(StuckHolderTest, EvictsAStuckHolderOnABusyNodeLater) {
+  hold_lock(kRoot, kFirstLock);
+  start_task(kRoot, keep_disk_mostly_busy(kRoot));
+  request_lock(kFirstLock);
+  EXPECT_FALSE(wait_for_grant(kMaxStall));
+  EXPECT_TRUE(wait_for_grant(8s));
   EXPECT_EQ(describe_evictions(), "node3 stuck;");
 }
 
