@@ -104,7 +104,7 @@ Task<Result<>> Coordinator::process_changes() {
     is_copy_replaced = has_feature(member_.get_view()->active_version, kQuarantineFeature) &&
                        co_await context_.store.has_older_copy(member_.get_view()->epoch);
   }
-  ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_));
+  ClusterHealth cluster = CO_TRY(co_await assess_cluster(context_, member_, first_sequences_));
   add_stall_victim(cluster);
   CO_TRY(co_await preempt_leaving_members(cluster));
 

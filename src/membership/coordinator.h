@@ -69,6 +69,7 @@ class Coordinator {
   ClusterRequestExecutor requests_;
   JoinBatch pending_joins_;
   Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
+  FirstSequences first_sequences_;
   RejoinBackoff backoff_;
   StallJudge stall_judge_;
   SuspicionTracker suspicion_{member_.get_lag_judge()};

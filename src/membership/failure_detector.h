@@ -19,7 +19,10 @@ struct ClusterHealth {
   bool has_failure = false;  // Of a link or a heartbeat, or a severe lag.
 };
 
+// The sequence of the first heartbeat of each member that this coordinator has read.
+using FirstSequences = std::map<NodeId, uint64_t>;
+
 // Probes every link, reads every heartbeat and applies the eviction policy.
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member);
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member, FirstSequences& first_sequences);
 
 }  // namespace rollfs

@@ -114,6 +114,19 @@ TEST(FlappingCoordinatorTest, EvictsItselfAndNoOtherMember) {
   EXPECT_TRUE(cluster.wait_for_members({1, 2, 3, 4}, 5s));
 }
 
+// The successor has only begun to observe the pause, but a link to that node has timed out.
+TEST(NewCoordinatorTest, KeepsAMemberWhoseLinkToAPausedNodeHasTimedOut) {
+  for (const size_t reporter : {3, 4, 5}) {  // At most one of them is the successor.
+    TestCluster cluster({.node_count = 6});
+    ASSERT_OK(cluster.join_all());
+    cluster.get_disk().set_disk_lost(true, cluster.get_node(0).host);
+    cluster.run_for(6s);
+    cluster.get_node(1).process.set_paused(true);
+    cluster.get_node(reporter).incarnation->messenger->probe_peer(cluster.get_node(1).get_id());
+    EXPECT_TRUE(cluster.wait_for_members({2, 3, 4, 5}, 22s)) << "reporter " << reporter;
+  }
+}
+
 // Without the recent failures, the tie would keep the coordinator.
 TEST(PartialRecoveryTest, LastFailedLinkEvictsTheEndThatWasJustIsolated) {
   TestCluster cluster({.node_count = 5});
