@@ -188,8 +188,10 @@ Tester models reported these on a development version whose commits are lost. Th
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
   Nodes that reopen a log for each append and never read it still take its lock in turn.
-- No timer enforces the 30 s. A stuck lock holder that keeps its heartbeat is never evicted, nor is a node whose link failures each last under 2.5 s.
-  A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
+- Some [slow and stuck nodes](../docs/slow-nodes.md#not-detected) are not detected, and a second stuck node is evicted only after a minute. In a cycle of waits that passes through the kernel,
+  a waiter can be evicted before the root. A lagging coordinator is evicted instead of demoted, and below a latency of 0.4 s keeps its role ([slow nodes](slow-nodes.md)).
+  The rules were run on at most 24 nodes, never on a block device, and never with a limited disk bandwidth.
+- A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
   calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
 - A [pause of the disk](bugs/stall_across_disk_pause.md) that began 6 s after an isolation stalled a read for 29.5 s if it lasted 20 s, and for 34.5 s if it lasted 25 s (one run each).
   A kill during a pause of 28 s gave 28.9 s in three runs on saturated CPUs, and 30.6 s in one, which was not traced.

@@ -40,6 +40,7 @@ to 510 to 534/s, which is the share of the seven healthy ones. Lasting changes o
 
 The plan was for each operation to record whether it waits for a peer, the disk or the kernel. A guard has no owner, though, and a wait in the kernel can depend on any unanswered request.
 Sampling needs neither: at an instant at which the whole node awaits nothing, every open obligation is its own fault. The price is that a node that is busy at nearly every instant is not found.
+With only the limit of a quarter idle samples, a stopped worker was found beside 75 scratch files/s on its node, but in one run not beside 250. Hence the lower limit after 22 s.
 
 A stuck node's other calls soon wait for its own waiters, which would excuse it. So reports name the locks, and the coordinator looks for a closed cycle. The lock order picks the root,
 unless the cycle passes through the kernel: then a waiter can be evicted first, and the root a minute later.

@@ -85,7 +85,8 @@ void apply_reports(ClusterHealth& cluster, MembershipContext& context, LocalMemb
 
 }  // namespace
 
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member, FirstSequences& first_sequences) {
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
+                                           FirstSequences& first_sequences) {
   const NodeId own_id = member.get_id();
   std::vector<NodeId> ids = member.get_view()->get_member_ids();
   std::erase(ids, own_id);
@@ -100,7 +101,8 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
   std::vector<FailedLink> links;
   std::map<NodeId, Duration> disk_silences;  // Of the members that have missed a heartbeat.
   std::set<NodeId> unproven_ids;  // Their heartbeats have not changed under this coordinator.
-  std::erase_if(first_sequences, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
+  std::erase_if(first_sequences,
+                [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   for (const NodeId id : ids) {
     if (view.find_member(id) == nullptr) {
       continue;
@@ -116,9 +118,10 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
     } else if (heartbeat != nullptr) {
       const bool is_reachable = health.network_silence == Duration{} && !health.refuses_connections;
       (is_reachable ? cluster.reachable : cluster.unreachable).push_back(id);
-      if (first_sequences.try_emplace(id, heartbeat->sequence).first->second == heartbeat->sequence) {
- unproven_ids.insert(id);
- }
+      if (first_sequences.try_emplace(id, heartbeat->sequence).first->second ==
+          heartbeat->sequence) {
+        unproven_ids.insert(id);
+      }
       append_reported_links(links, view, *heartbeat);
       if (!is_reachable) {
         links.push_back({own_id, id, health.network_silence});

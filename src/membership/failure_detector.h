@@ -23,6 +23,7 @@ struct ClusterHealth {
 using FirstSequences = std::map<NodeId, uint64_t>;
 
 // Probes every link, reads every heartbeat and applies the eviction policy.
-Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member, FirstSequences& first_sequences);
+Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMember& member,
+                                           FirstSequences& first_sequences);
 
 }  // namespace rollfs
