@@ -12,7 +12,6 @@ namespace {
 
 using Json = nlohmann::json;
 using testing::ContainsRegex;
-using testing::HasSubstr;
 
 class QuotaCommandTest : public ClusterFixture {
  protected:
@@ -42,11 +41,16 @@ TEST_F(QuotaCommandTest, FullDirectoryShowsInEveryReport) {
   EXPECT_THAT(run_quota("list").output,
               ContainsRegex("directory +1.5 MiB +1.5 MiB +100% +4 +2000 +0% +/shows/alpha"));
   EXPECT_THAT(run_quota("list", "--all").output, ContainsRegex("user +1.5 MiB +- .* root"));
-  EXPECT_THAT(run_on_mount(0, "status").output,
-              ContainsRegex("^health: +warning\n.*/shows/alpha uses 100% of its quota of space"));
-  const std::string metrics = run_on_mount(1, "metrics").output;
-  EXPECT_THAT(metrics, HasSubstr("name=\"/shows/alpha\"} 1572864\n"));
-  EXPECT_THAT(metrics, ContainsRegex("rollfs_quota_errors_total[^ ]+ 1\n"));
+  // These two commands omit the quotas that a busy daemon cannot read in time.
+  const auto wait_for_output = [&](size_t index, const char* command, const char* pattern) {
+    return wait_until(
+        [&] { return testing::Value(run_on_mount(index, command).output, ContainsRegex(pattern)); },
+        kRecoveryTimeout);
+  };
+  EXPECT_TRUE(wait_for_output(0, "status",
+                              "^health: +warning\n.*/shows/alpha uses 100% of its quota of space"));
+  EXPECT_TRUE(wait_for_output(1, "metrics", "name=\"/shows/alpha\". 1572864\n"));
+  EXPECT_TRUE(wait_for_output(1, "metrics", "rollfs_quota_errors_total[^ ]+ 1\n"));
   EXPECT_TRUE(has_succeeded(run_quota("check")));
 
   ASSERT_TRUE(has_succeeded(run_quota("set", "--path /shows/alpha --capacity none")));

@@ -90,6 +90,7 @@ Task<Result<>> ProjectAssigner::assign_directory(ListedInode directory,
     const EntryBatch batch =
         CO_TRY(co_await read_entry_batch(services_, directory.id, key, kListingBatchSize));
     std::vector<ListedInode> files;
+    files.reserve(batch.files.size());
     for (const InodeId id : batch.files) {
       files.push_back({id, directory.id, *project_id});
     }
