@@ -257,7 +257,9 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (defers_commit) {
     services.deferred_creations.start_commit(*inode);
   } else {
-    CO_TRY(co_await services.volume.complete_change({parent}));
+    CO_TRY(co_await (vacant.is_pending
+                         ? services.pending_names.complete_change(parent, id, /*is_removal=*/false)
+                         : services.volume.complete_change({parent})));
   }
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
@@ -451,7 +453,9 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
                 inode.error().to_string());
   }
   reservation = {};
-  CO_TRY(co_await services.volume.complete_change({parent, id}));
+  CO_TRY(co_await (locked.pending_inode
+                       ? services.pending_names.complete_change(parent, id, /*is_removal=*/true)
+                       : services.volume.complete_change({parent, id})));
   if (inode && !services.volume.is_writeback) {
     (*inode)->has_durable_link = (*inode)->get_fields().link_count > 0;
   }
