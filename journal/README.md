@@ -112,6 +112,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [scratch-capacity](scratch-capacity.md): The first optimizations of the main job
 - [capacity-profile](capacity-profile.md): The profile of the main job on 32 cores
 - [cheap-requests](cheap-requests.md): Plain calls for work that does not wait
+- [fewer-wakeups](fewer-wakeups.md): Smaller early splits, deferred releases and shared commits
 - [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
 - [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups

@@ -62,6 +62,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A new daemon does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
+- A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
 - The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 s (one run each).
@@ -178,7 +179,8 @@ Tester models reported these on a development version whose commits are lost. Th
 ### The fixes of 1.3
 
 - `src/fuse` has about 24,600 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
-- In two of three runs on a new cluster of 64 nodes, the scratch p99 was about 300 ms, against 29 to 42 ms in 1.2.1. Not traced ([cost](verification-1.3.md#cost)).
+- At 5,000 files/s on 64 nodes, the scratch p99 is 389 ms in the first 5 s, against a target of 25 ms, and then 12.8 ms, against 6 ms. A file that a second node opens
+  takes about 26 sends, against a target of 15 ([runs](fewer-wakeups.md)).
 - No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run, and the recorded profiles are outdated.
 - Not measured: the rate of appends, and the cost of checksums to sequential I/O on its own.
 
