@@ -180,7 +180,7 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - `src/fuse` has about 24,600 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
 - At 5,000 files/s on 64 nodes, the scratch p99 is 389 ms in the first 5 s, against a target of 25 ms, and then 12.8 ms, against 6 ms. A file that a second node opens
-  takes about 26 sends, against a target of 15 ([runs](fewer-wakeups.md)).
+  takes about 26 sends, against a target of 15 ([runs](fewer-wakeups.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
 - No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run, and the recorded profiles are outdated.
 - Not measured: the rate of appends, and the cost of checksums to sequential I/O on its own.
 
@@ -283,6 +283,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
+- The handover section `fuse.process_lineage` has no golden bytes.
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
   `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
 - No test bounds the whole stall of an isolation that overlaps a pause of the disk. `RepeatedFailureTest` no longer bounds a failure right after the repair of a link.
