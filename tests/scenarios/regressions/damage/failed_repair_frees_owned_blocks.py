@@ -88,6 +88,8 @@ def run_scenario() -> int:
         print(f"repair: status={report.returncode}, stderr={report.stderr.splitlines()[-1:]}")
 
         cluster.control_node(0, "start")
+        run_rollfs("node", "end-quarantine", root)  # Withheld blocks could hide a reuse.
+        os.mknod(f"{root}/later")  # The full volume may refuse a new file.
         size = write_until_full(f"{root}/frame", b"p")
         assert all(is_complete(f"{root}/{directory}") for directory in range(32))
         os.unlink(f"{root}/cache")
