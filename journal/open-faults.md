@@ -181,7 +181,9 @@ Tester models reported these on a development version whose commits are lost. Th
 - `src/fuse` has about 24,600 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
 - At 5,000 files/s on 64 nodes, the scratch p99 is 389 ms in the first 5 s, against a target of 25 ms, and then 12.8 ms, against 6 ms. A file that a second node opens
   takes about 26 sends, against a target of 15 ([runs](fewer-wakeups.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
-- No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run, and the recorded profiles are outdated.
+- No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run.
+- The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
+  `SCHED_BATCH` has not been measured beside real renderers.
 - Not measured: the rate of appends, and the cost of checksums to sequential I/O on its own.
 
 ### Stalls
@@ -245,7 +247,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   budget of 20. Slabs replace its `malloc` calls, but it allocates as many objects as before.
 - A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
-- A background call takes 3.1 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
+- A background call takes about 2.9 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
 - On 8 cores, `du` reaches 12,000 files/s of 20,000, `rm -rf` 3,200 to 6,400 of 5,000, `bench listing` 13,000 to 24,000 of 50,000, and `ls -l` 6,300.
   Each entry takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
