@@ -42,6 +42,9 @@ Three alternating runs. The host took 2 to 14% of the CPU time during them, unev
 In one pair of searches on a quiet host, with trials of 5 s, the highest rate that passed rose from 10,938 to 12,250 files/s with the deferred commit, and the p99 at 7,000/s fell from 15.9 to 11.5 ms.
 **This change alone misses both targets: 22,000 files/s, and 1,100 for one node.**
 
+With the other speed changes of 1.3 (`e9dbcc6`), one search on another such machine gave 10,938 files/s for 10 s, so it shows no further gain. The p99 at 5,000/s was 10.2 ms: 7.9 ms for
+local files, and 15.9 ms for those with a second node. One node made 644 to 657 files/s in a shared directory, and 932 to 966 in its own.
+
 ### Deferred commit
 
 The [manual](../docs/architecture.md#deferred-commits) has the rules. `do_open` calls `may_open` after `open_last_lookups` has unlocked the directory, also for a file that it has

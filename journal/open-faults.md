@@ -227,7 +227,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Budgets and rates
 
-- One node makes about 560 scratch files/s in a shared directory, against 400 before on the same machine and a target of 1,100. No [protocol floor](name-path.md#floors) met 25 ms at 24,000 files/s there.
+- One node makes about 650 scratch files/s in a shared directory, against 400 before on the same kind of machine and a target of 1,100. No [protocol floor](name-path.md#floors) met 25 ms at 24,000 files/s there.
 - The scratch capacity of `39bb87c` is 18,750 files/s (12,750-21,000), against a target of 30,000. It is 1.5 times that of 1.1.1 instead of
   twice, and 1.3 times in trials of 6 s. The searches of 1.1.1 began at half the rate, and their final trials lasted 30 s instead of 300 s.
   Part of the gain needs many daemons on one machine ([trials](capacity-1.2.md)).
