@@ -162,7 +162,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
-- A daemon that cannot read the quotas within 1 s omits them, so its health verdict misses a full quota. `QuotaCommandTest` repeats `status` and `metrics` until they have them.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
   `RENAME_EXCHANGE` between two projects needs room for each file before it frees the other. The capacity of the main job with quotas was not measured, nor was that job on more than 24 nodes.

@@ -107,6 +107,10 @@ void check_versions(const Json& members, Problems& problems) {
 }
 
 void check_space(const Json& status, Problems& problems) {
+  if (!status.contains("space") || !status.contains("quotas")) {
+    problems.push_back({Severity::kWarning, "unknown_usage",
+                        "the daemon has not reported the usage of the volume and its quotas"});
+  }
   for (const auto& [unit, noun] : {std::pair("bytes", "space"), {"inodes", "inodes"}}) {
     if (const uint64_t percent =
             status.contains("space") ? get_used_percent(status["space"], unit) : 0;

@@ -49,6 +49,14 @@ TEST(HealthTest, NamesDeadSlowAndOutdatedNodes) {
               has_problem("warning", "older than release 1.10.0: a (1.9.0)"));
 }
 
+TEST(HealthTest, MissingUsageIsAWarning) {
+  for (const char* key : {"space", "quotas"}) {
+    Json status = make_healthy_status();
+    status.erase(key);
+    EXPECT_THAT(format_health(assess_health(status)), has_problem("warning", "has not reported"));
+  }
+}
+
 TEST(HealthTest, ReportsFullVolumesAndQuotas) {
   EXPECT_THAT(describe_change({{"/space/used_bytes", 90}}),
               has_problem("warning", "the volume uses 90% of its space"));

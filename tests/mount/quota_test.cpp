@@ -29,7 +29,14 @@ TEST_F(QuotaCommandTest, FullDirectoryShowsInEveryReport) {
   create_directories(get_path(0, "shows/alpha/shot"));
   write_file(get_path(1, "shows/alpha/shot/frame"), generate_data(1, kMiB));
   ASSERT_TRUE(has_succeeded(run_quota("set", "--path /shows/alpha --capacity 1.5M --inodes 2k")));
-  EXPECT_EQ(get_status(1)["health"]["verdict"], "ok");
+  Json status;
+  ASSERT_TRUE(wait_until(
+      [&] {
+        status = get_status(1);
+        return status.contains("space") && status.contains("quotas");
+      },
+      kRecoveryTimeout));
+  EXPECT_EQ(status["health"]["verdict"], "ok");
   EXPECT_EQ(get_free_size(get_path(1, "shows/alpha/shot")), 512 * kKiB);
 
   const FileDescriptor scratch = open_file(get_path(1, "shows/alpha"), O_RDWR | O_TMPFILE);

@@ -237,7 +237,9 @@ Task<SpaceSummary> QuotaService::read_summary() {
   if (auto usage = co_await run_with_timeout(loop, kSummaryTimeout, services_.space.get_usage())) {
     summary.usage = *usage;
   }
-  if (auto quotas = co_await run_with_timeout(loop, kSummaryTimeout, read_reports(false))) {
+  if (!check_format()) {
+    summary.quotas.emplace();
+  } else if (auto quotas = co_await run_with_timeout(loop, kSummaryTimeout, read_reports(false))) {
     summary.quotas = std::move(*quotas);
   }
   co_return summary;
