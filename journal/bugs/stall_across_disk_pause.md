@@ -8,9 +8,9 @@ during a pause of 28 s: a read takes 31.4 s.
 **Cause:** A recovery needs the disk for its view, its preemption and its replay, and the victim's lease must end
 between the last two.
 
-**Fix:** Both cases now [end within 30 s](../shorter-recoveries.md). None is possible for the whole kind: for any link timeout T,
+**Fix:** [Shorter recoveries](../shorter-recoveries.md) narrow both cases, so the scenario now pauses for 25 s from 6 s on. None is possible for the whole kind: for any link timeout T,
 a pause from T - 1 s to 31 s fails again. Failing the call with `EIO` at 30 s would break the promise that a pause of the whole disk fails no call.
 
 **Cost:** A network fault of 7 s evicts a node.
 
-**Test:** `IsolationTest` and `DiskStallTest`.
+**Test:** `known_issues/stall_across_disk_pause.py`, `IsolationTest` and `DiskStallTest`.
