@@ -8,7 +8,7 @@ may take about 700 us per file.
 **That budget is missed by a factor of two.** At 15,000 files/s, a file takes 1,560 us: 1,000 in the daemons, of which 364 are user time, 180 in the
 stand-in and 380 in the load generator. That includes 1.3 background calls and the frames.
 
-**No gain in capacity is shown.** One large search on `70a31cc`, with new profiles, gave 11,625 files/s over 30 s, with a p99 of 24.3 ms. The host took 1.6 cores.
+The [comparison with 1.2.1](capacity-1.3.md) came later. One large search on a draft of `483bced`, with new profiles, gave 11,625 files/s over 30 s, with a p99 of 24.3 ms. The host took 1.6 cores.
 Two trials at 12,000/s right after the warm-up of 70 s had a p99 of 655 and 25.6 ms, which bounded the search. The first is not traced. Release 1.2.1 did not run beside it.
 The run at 15,000/s held its rate, but recorded no p99 for its steady state.
 

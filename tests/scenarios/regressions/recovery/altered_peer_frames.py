@@ -28,7 +28,7 @@ FAULT_INTERVAL, MIN_RECORD_COUNT, TIMEOUT = 0.5, 200, 120
 
 # Each gets a frame with its size prefix, and an offset in it.
 FAULTS: list[Callable[[bytes, int], bytes]] = [
-    lambda frame, offset: frame[:offset] + b"R" + frame[offset + 1 :],
+    lambda frame, offset: frame[:offset] + bytes([frame[offset] ^ 1]) + frame[offset + 1 :],
     lambda frame, offset: frame[:offset] + frame[offset + 4 :],
     lambda frame, offset: frame[: offset + 4] + frame[offset:],
     lambda frame, _: frame + frame,
