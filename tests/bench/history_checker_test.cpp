@@ -82,6 +82,26 @@ TEST_F(HistoryCheckerTest, StaleReadAfterFsyncViolatesDurability) {
   EXPECT_EQ(get_violations(), Names{"lost_synced_write"});
 }
 
+TEST_F(HistoryCheckerTest, NoWriteStartsAndSucceedsAfterASeal) {
+  workload_ = HistoryWorkload::kSeal;
+  add_event(kSeal, 0, 1, 4);
+  add_event(kWrite, kA, 2, 5);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kWrite, kB, 6, 7);
+  EXPECT_EQ(get_violations(), Names{"changed_sealed_file"});
+}
+
+TEST_F(HistoryCheckerTest, FailedWriteTakesNoEffectAfterASeal) {
+  workload_ = HistoryWorkload::kSeal;
+  add_event(kWrite, kA, 1, 2);
+  add_event(kWrite, kB, 3, 4).error_code = EIO;
+  add_event(kSeal, 0, 5, 6);
+  add_event(kRead, kB, 9, 10);
+  EXPECT_EQ(get_violations(), Names{});
+  add_event(kRead, kA, 7, 8);
+  EXPECT_EQ(get_violations(), Names{"changed_sealed_file"});
+}
+
 TEST_F(HistoryCheckerTest, ObjectsAreIndependent) {
   add_event(kWrite, kA, 1, 2);
   add_event(kWrite, kB, 3, 4).object = 1;

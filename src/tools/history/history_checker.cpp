@@ -227,6 +227,9 @@ void check_objects(std::vector<HistoryEvent>& events, const ObjectCheckContext& 
       case HistoryWorkload::kPermission:
         check_permissions({begin, end}, context, violations);
         break;
+      case HistoryWorkload::kSeal:
+        check_seal({begin, end}, context, violations);
+        [[fallthrough]];
       default:
         check_register({begin, end}, context, violations);
     }

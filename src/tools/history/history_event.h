@@ -33,12 +33,13 @@ enum class HistoryWorkload : uint8_t {
   kGrowth,
   kTime,
   kPermission,
+  kSeal,
   kControl,
 };
 
-inline constexpr std::array<std::string_view, 15> kHistoryWorkloadNames = {
-    "register", "truncate", "publish", "orphan", "log",  "append",     "name",   "size",
-    "lock",     "barrier",  "mapping", "growth", "time", "permission", "control"};
+inline constexpr std::array<std::string_view, 16> kHistoryWorkloadNames = {
+    "register", "truncate", "publish", "orphan", "log",  "append",     "name", "size",
+    "lock",     "barrier",  "mapping", "growth", "time", "permission", "seal", "control"};
 
 enum class HistoryAction : uint8_t {
   // Gave the object the unique `value`, by write, truncate or rename; or appended it to a log.
@@ -68,6 +69,8 @@ enum class HistoryAction : uint8_t {
   kTimeStatus,
   // An open was permitted if `value` is 1, and refused if it is 0. The writes have the same values.
   kAccess,
+  // Sealed the object, or found it sealed.
+  kSeal,
   // The node held a file lock from the start time to the end time.
   kSharedLock,
   kExclusiveLock,
@@ -86,7 +89,7 @@ enum class HistoryAction : uint8_t {
   kSpace,
 };
 
-inline constexpr std::array<std::string_view, 23> kHistoryActionNames = {"write",
+inline constexpr std::array<std::string_view, 24> kHistoryActionNames = {"write",
                                                                          "unconfirmed_write",
                                                                          "sync",
                                                                          "read",
@@ -99,6 +102,7 @@ inline constexpr std::array<std::string_view, 23> kHistoryActionNames = {"write"
                                                                          "append_position",
                                                                          "time_status",
                                                                          "access",
+                                                                         "seal",
                                                                          "shared_lock",
                                                                          "exclusive_lock",
                                                                          "open",

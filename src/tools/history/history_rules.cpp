@@ -267,6 +267,32 @@ void check_register(std::span<const HistoryEvent> events, const ObjectCheckConte
       });
 }
 
+void check_seal(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                HistoryViolations& violations) {
+  const HistoryEvent* seal = nullptr;
+  for (const HistoryEvent& event : events) {
+    if (is_success(event, HistoryAction::kSeal) &&
+        (seal == nullptr || event.end_time < seal->end_time)) {
+      seal = &event;
+    }
+  }
+  const HistoryEvent* first_read = nullptr;
+  for (const HistoryEvent& event : events) {
+    if (seal == nullptr || !is_preceding(*seal, event, context)) {
+      continue;
+    }
+    if (is_success(event, HistoryAction::kWrite)) {
+      violations.add(HistoryRule::kChangedSealedFile, "a write succeeded after the seal",
+                     {event, *seal});
+    } else if (is_success(event, HistoryAction::kRead) && first_read == nullptr) {
+      first_read = &event;
+    } else if (is_success(event, HistoryAction::kRead) && event.value != first_read->value) {
+      violations.add(HistoryRule::kChangedSealedFile, "two reads after the seal differ",
+                     {event, *first_read, *seal});
+    }
+  }
+}
+
 void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                HistoryViolations& violations) {
   WriteIndex writes(events, context);

@@ -23,6 +23,7 @@ enum class HistoryRule : uint8_t {
   kStaleTime,
   kUnstableTime,
   kStalePermission,
+  kChangedSealedFile,
   kConflictingLocks,
   kUnusableOrphan,
   kLeakedSpace,
@@ -39,7 +40,7 @@ struct HistoryRuleInfo {
 };
 
 // Indexed by HistoryRule.
-inline constexpr std::array<HistoryRuleInfo, 21> kHistoryRules = {{
+inline constexpr std::array<HistoryRuleInfo, 22> kHistoryRules = {{
     {.name = "lost_synced_write", .promise = "P1"},
     {.name = "stale_read", .promise = "P2"},
     {.name = "resurrected_value", .promise = "P2"},
@@ -53,6 +54,7 @@ inline constexpr std::array<HistoryRuleInfo, 21> kHistoryRules = {{
     {.name = "stale_time", .promise = "P2"},
     {.name = "unstable_time", .promise = "P2"},
     {.name = "stale_permission", .promise = "P2"},
+    {.name = "changed_sealed_file", .promise = "P2"},
     {.name = "conflicting_locks", .promise = "P2"},
     {.name = "unusable_orphan", .promise = "P3"},
     {.name = "leaked_space", .promise = "P3"},
@@ -96,6 +98,9 @@ struct ObjectCheckContext {
 // Checks that writes and reads are linearizable. O(n log n), since each value is written once.
 void check_register(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                     HistoryViolations& violations);
+// Checks that after a seal no write succeeds, and all reads return the same value.
+void check_seal(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                HistoryViolations& violations);
 // Checks appends and reads against the final contents of the log.
 void check_log(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                HistoryViolations& violations);

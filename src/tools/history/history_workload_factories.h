@@ -22,5 +22,6 @@ std::unique_ptr<HistoryClient> make_file_lock_client(const HistoryClientContext&
 std::unique_ptr<HistoryClient> make_mapping_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_permission_client(const HistoryClientContext& context);
+std::unique_ptr<HistoryClient> make_seal_client(const HistoryClientContext& context);
 
 }  // namespace rollfs

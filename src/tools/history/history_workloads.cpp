@@ -463,6 +463,8 @@ std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& c
       return make_time_client(context);
     case HistoryWorkload::kPermission:
       return make_permission_client(context);
+    case HistoryWorkload::kSeal:
+      return make_seal_client(context);
     case HistoryWorkload::kName:
       return make_name_client(context);
     case HistoryWorkload::kSize:

@@ -8,11 +8,11 @@
 namespace rollfs {
 
 inline constexpr std::array kHistoryClientWorkloads = {
-    HistoryWorkload::kRegister, HistoryWorkload::kTruncate,  HistoryWorkload::kPublish,
-    HistoryWorkload::kOrphan,   HistoryWorkload::kLog,       HistoryWorkload::kAppend,
-    HistoryWorkload::kName,     HistoryWorkload::kSize,      HistoryWorkload::kLock,
-    HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,   HistoryWorkload::kGrowth,
-    HistoryWorkload::kTime,     HistoryWorkload::kPermission};
+    HistoryWorkload::kRegister, HistoryWorkload::kTruncate, HistoryWorkload::kPublish,
+    HistoryWorkload::kOrphan,   HistoryWorkload::kLog,      HistoryWorkload::kAppend,
+    HistoryWorkload::kName,     HistoryWorkload::kSize,     HistoryWorkload::kLock,
+    HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,  HistoryWorkload::kGrowth,
+    HistoryWorkload::kTime,     HistoryWorkload::kSeal,     HistoryWorkload::kPermission};
 // These have a second client on each node, which changes nothing that is checked.
 inline constexpr std::array kHistoryPollingWorkloads = {
     HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize,
