@@ -82,8 +82,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
-  Overwrites failed after three or four kills. A node was killed 0.1 s after it had closed an orphan of 24 MiB: 60 s later `statfs` counted that space, but none of it could be allocated, against P3.
-  All of it could after a kill before the close, or 2 s after it (simulator, one run each).
+  Overwrites failed after three or four kills.
 - Simulator seed 1199 once stalled for 30.2 s on a nearly full volume across two failures, and then gave `ENOSPC`. Not traced.
 - A replay waits for every member, and for up to an hour if the spare space is exhausted. The logs of failed nodes that name some 9,000 scattered sectors suffice, or 3 MiB of sectors on a small, converted volume.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under

@@ -29,6 +29,7 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
     case SlotEntryKind::kQuota:
       return decode_quota_counter(entry).has_value();
     case SlotEntryKind::kFreeBlocks:
+    case SlotEntryKind::kSurplusBlocks:
     case SlotEntryKind::kWriteTarget:
       return superblock.is_valid_block_range(entry.number, entry.detail);
     case SlotEntryKind::kFreeRecord:

@@ -41,6 +41,8 @@ enum class SlotEntryKind : uint8_t {
   // The entry does not own them.
   kWriteTarget = 7,
   kQuota = 8,  // A QuotaCounter.
+  // As kFreeBlocks, but the member returns them to their group without writing to them.
+  kSurplusBlocks = 9,
 };
 
 struct SlotEntry {

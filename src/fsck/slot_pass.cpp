@@ -52,6 +52,7 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
     case SlotEntryKind::kWriteTarget:
       break;
     case SlotEntryKind::kFreeBlocks:
+    case SlotEntryKind::kSurplusBlocks:
       context.claim_units(UnitKind::kBlock, entry.number, entry.detail, Owner::from_slot(slot));
       break;
     case SlotEntryKind::kFreeRecord:

@@ -486,6 +486,21 @@ TEST_F(SmallVolumeTest, FullVolumeUsesWithheldBlocksOnlyAfterTheQuarantine) {
   EXPECT_OK(cluster.run_fsck());
 }
 
+TEST_F(SmallVolumeTest, FailureWithholdsNoBlocksThatWereJustFreed) {
+  SimulatedNode& writer = get_node(kWriter);
+  ASSERT_OK(writer.write_file("/large", std::string(16 * kMiB, 'l')));
+  const InodeId id = writer.open_file("/large").value();
+  ASSERT_OK(writer.unlink_file("/large"));
+  fill_volume(kBystander);
+  writer.close_file(id);
+  cluster.advance_clock(100ms);
+  ASSERT_OK(writer.unlink_file("/file"));  // Commits the removal of the orphan too.
+  writer.kill();
+  cluster.advance_clock(60s);
+  EXPECT_OK(bystander.write_file("/new", std::string(14 * kMiB, 'n')));
+  EXPECT_OK(cluster.run_fsck());
+}
+
 TEST_F(SmallVolumeTest, WriteInPlaceOfAFencedNodeUndoesNoLaterOne) {
   const InodeId id = preallocate_file("/preallocated");
   fill_volume(kBystander);

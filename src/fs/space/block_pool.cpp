@@ -34,8 +34,9 @@ Reservation Reservation::split_off(uint64_t count) {
   return part;
 }
 
-SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count) {
-  return {SlotEntryKind::kFreeBlocks, first, static_cast<uint32_t>(count)};
+SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count, bool is_surplus) {
+  return {is_surplus ? SlotEntryKind::kSurplusBlocks : SlotEntryKind::kFreeBlocks, first,
+          static_cast<uint32_t>(count)};
 }
 
 bool BlockPool::has_settled_ranges() const {
@@ -146,6 +147,10 @@ void BlockPool::free(BlockRange range) {
   }
   quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
+  if (volume_.has_format_2() && free_count_ + quarantined_count_ > reserved_count_ + max_count_) {
+    table_.replace(quarantine_.back().range.position,
+                   make_entry(range.first, range.count, /*is_surplus=*/true));
+  }
 }
 
 OwnedRange BlockPool::free_and_withhold(BlockRange range) {
@@ -164,20 +169,22 @@ void BlockPool::add_claimed(OwnedRange range) {
 }
 
 void BlockPool::add(OwnedRange range) {
+  const bool is_surplus = table_.get_entry(range.position).kind == SlotEntryKind::kSurplusBlocks;
   while (range.count > 0) {
     const WithholdingRun run =
-        find_withholding_run(volume_.view->quarantine, range.first, range.count);
+        is_surplus ? WithholdingRun{range.count, true}
+                   : find_withholding_run(volume_.view->quarantine, range.first, range.count);
     OwnedRange part = range;
     part.count = run.is_withheld ? std::min(run.block_count, GroupAllocator::kMaxReleaseCount)
                                  : run.block_count;
     range.first += part.count;
     range.count -= part.count;
     if (range.count > 0) {
-      table_.replace(part.position, make_entry(part.first, part.count));
-      range.position = table_.insert(make_entry(range.first, range.count));
+      table_.replace(part.position, make_entry(part.first, part.count, is_surplus));
+      range.position = table_.insert(make_entry(range.first, range.count, is_surplus));
     }
     if (run.is_withheld) {
-      withheld_ranges_.push_back(part);
+      unusable_ranges_.push_back(part);
     } else {
       merge_range(part);
     }
@@ -188,11 +195,13 @@ bool BlockPool::is_withheld(BlockRange range) const {
   return count_withheld_blocks(volume_.view->quarantine, range.first, range.count) > 0;
 }
 
-std::vector<OwnedRange> BlockPool::withdraw_withheld() {
+std::vector<OwnedRange> BlockPool::withdraw_unusable() {
   std::vector<OwnedRange> withdrawn;
-  for (; !withheld_ranges_.empty() && withdrawn.size() < kMaxWithdrawnRanges;
-       withheld_ranges_.pop_back()) {
-    withdrawn.push_back(withheld_ranges_.back());
+  for (uint64_t count = 0; !unusable_ranges_.empty() && withdrawn.size() < kMaxWithdrawnRanges &&
+                           count < kMaxWithdrawnBlockCount;
+       unusable_ranges_.pop_back()) {
+    count += unusable_ranges_.back().count;
+    withdrawn.push_back(unusable_ranges_.back());
   }
   return withdrawn;
 }

@@ -51,8 +51,13 @@ class BlockPool {
  public:
   static constexpr size_t kMaxReservedEntryCount = 2048;
 
-  BlockPool(Volume& volume, SlotTable& table)
-      : volume_(volume), superblock_(volume.superblock), log_(volume.log), table_(table) {}
+  // Freed blocks beyond `max_count` bypass the pool, so that a failure does not withhold them.
+  BlockPool(Volume& volume, SlotTable& table, uint64_t max_count)
+      : volume_(volume),
+        superblock_(volume.superblock),
+        log_(volume.log),
+        table_(table),
+        max_count_(max_count) {}
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
@@ -60,14 +65,14 @@ class BlockPool {
   [[nodiscard]] bool has_settled_ranges() const;
   // Returns the number of freed blocks that become available at the next checkpoint, or earlier.
   [[nodiscard]] uint64_t get_quarantined_count() const { return quarantined_count_; }
-  [[nodiscard]] bool has_withheld_ranges() const { return !withheld_ranges_.empty(); }
+  [[nodiscard]] bool has_unusable_ranges() const { return !unusable_ranges_.empty(); }
   // True if a late write may land in one of the blocks.
   [[nodiscard]] bool is_withheld(BlockRange range) const;
   [[nodiscard]] size_t get_fragment_count() const { return ranges_.size(); }
   // Returns how many entries of the slot table a checkpoint and withdraw() remove at least.
   [[nodiscard]] size_t get_returnable_entry_count() const {
     return ranges_.size() - get_reserved_entry_count() + quarantine_.size() +
-           claimed_ranges_.size() + withheld_ranges_.size();
+           claimed_ranges_.size() + unusable_ranges_.size();
   }
   // True if further lasting reservations could congest the slot table.
   [[nodiscard]] bool has_fragmented_reservations() const {
@@ -100,8 +105,8 @@ class BlockPool {
   // The same, once the running transaction is durable. Only then does a replay know that this node
   // may have been writing to them.
   void add_claimed(OwnedRange range);
-  // Removes a batch of the withheld ranges. They stay listed in the slot table.
-  std::vector<OwnedRange> withdraw_withheld();
+  // Removes a batch of the unusable ranges. They stay listed in the slot table.
+  std::vector<OwnedRange> withdraw_unusable();
   // Removes a batch of ranges, to leave `keep_count` available blocks in at most
   // `max_fragment_count` ranges. They stay listed in the slot table.
   std::vector<OwnedRange> withdraw(uint64_t keep_count, size_t max_fragment_count);
@@ -123,7 +128,7 @@ class BlockPool {
   [[nodiscard]] size_t get_reserved_entry_count() const {
     return std::min<size_t>(ranges_.size(), reserved_count_);
   }
-  static SlotEntry make_entry(BlockNumber first, uint64_t count);
+  static SlotEntry make_entry(BlockNumber first, uint64_t count, bool is_surplus = false);
   [[nodiscard]] bool has_durable_claim() const;
   void merge_range(OwnedRange range);
   void index_range(const OwnedRange& range);
@@ -137,13 +142,15 @@ class BlockPool {
   const Superblock& superblock_;
   WriteAheadLog& log_;
   SlotTable& table_;
+  uint64_t max_count_;
   std::map<BlockNumber, OwnedRange> ranges_;
   std::set<std::pair<uint64_t, BlockNumber>> ranges_by_count_;
   // Freed blocks keep their content until no replay can need it, either as the old state of an
   // uncommitted transaction or to verify a committed one.
   std::deque<QuarantinedRange> quarantine_;
   std::deque<ClaimedRange> claimed_ranges_;
-  std::vector<OwnedRange> withheld_ranges_;  // They await their return to the groups.
+  // Withheld and surplus blocks, which await their return to the groups.
+  std::vector<OwnedRange> unusable_ranges_;
   uint64_t free_count_ = 0;
   uint64_t reserved_count_ = 0;
   uint64_t quarantined_count_ = 0;

@@ -76,7 +76,7 @@ Task<Result<>> SlotAdopter::start() {
 
 void SlotAdopter::take_entry(TablePosition position) {
   const SlotEntry entry = table_.get_entry(position);
-  if (entry.kind == SlotEntryKind::kFreeBlocks) {
+  if (entry.kind == SlotEntryKind::kFreeBlocks || entry.kind == SlotEntryKind::kSurplusBlocks) {
     space_.adopt_blocks({entry.number, entry.detail, position});
   } else if (entry.kind == SlotEntryKind::kFreeRecord) {
     space_.get_records().add({entry.number, 1, position});

@@ -78,7 +78,8 @@ Task<Result<>> SlotTable::drop_unused_units() {
   for (const TablePosition position : positions) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     const SlotEntryKind kind = get_entry(position).kind;
-    if (kind == SlotEntryKind::kFreeBlocks || kind == SlotEntryKind::kFreeRecord) {
+    if (kind == SlotEntryKind::kFreeBlocks || kind == SlotEntryKind::kSurplusBlocks ||
+        kind == SlotEntryKind::kFreeRecord) {
       erase(position);
     }
   }

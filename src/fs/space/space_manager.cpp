@@ -101,16 +101,19 @@ uint64_t choose_batch_size(const Superblock& superblock, UnitKind kind, uint64_t
   return std::clamp(unit_count / superblock.slot_count / 32, minimum, maximum);
 }
 
+uint64_t choose_block_batch_size(const Superblock& superblock) {
+  return choose_batch_size(superblock, UnitKind::kBlock, 128, 32 * kMiB / kBlockSize);
+}
+
 }  // namespace
 
 SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
     : volume_(volume),
       table_(table),
       groups_(volume, table),
-      blocks_(volume, table),
+      blocks_(volume, table, choose_block_batch_size(volume.superblock) * kMaxBatchesPerPool),
       records_(volume, table),
-      block_batch_size_(
-          choose_batch_size(volume.superblock, UnitKind::kBlock, 128, 32 * kMiB / kBlockSize)),
+      block_batch_size_(choose_block_batch_size(volume.superblock)),
       record_batch_size_(choose_batch_size(volume.superblock, UnitKind::kRecord, 16, 128)),
       tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kSpace, *this);
@@ -125,7 +128,8 @@ Task<Result<>> SpaceManager::return_surplus_blocks() {
   const uint64_t keep_count = block_batch_size_ * kMaxBatchesPerPool;
   for (bool has_returned = true;
        has_returned &&
-       blocks_.get_available_count() + blocks_.get_quarantined_count() > keep_count;) {
+       (blocks_.get_available_count() + blocks_.get_quarantined_count() > keep_count ||
+        blocks_.has_unusable_ranges());) {
     const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
     const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
     if (blocks_.get_quarantined_count() > 0) {
@@ -499,6 +503,11 @@ Task<Result<LockGuard>> SpaceManager::try_refill(UnitKind kind, uint64_t count,
       }
       is_available = has_units(kind, count);
     }
+    while (!is_available && kind == UnitKind::kBlock && blocks_.has_unusable_ranges()) {
+      CO_TRY(co_await return_blocks(UINT64_MAX, SIZE_MAX));
+      is_available = CO_TRY(co_await claim_until_available(
+          kind, count, may_use_reserve && holds_group_reserve_, kept_count));
+    }
     if (!is_available && may_use_reserve) {
       count_probe("fs.group_reserve_used");
       shortage_expiry_ = volume_.get_loop().get_time() + kShortageDuration;
@@ -599,7 +608,7 @@ Task<Result<bool>> SpaceManager::return_blocks(uint64_t keep_count, size_t max_f
   CO_TRY(co_await volume_.log.wait_for_capacity());
   std::vector<OwnedRange> ranges = blocks_.withdraw(keep_count, max_fragment_count);
   if (ranges.empty()) {
-    ranges = blocks_.withdraw_withheld();
+    ranges = blocks_.withdraw_unusable();
   }
   CO_TRY(co_await groups_.release(UnitKind::kBlock, ranges,
                                   [this](OwnedRange range) { blocks_.add(range); }));
@@ -670,7 +679,7 @@ bool SpaceManager::is_low(UnitKind kind) {
 bool SpaceManager::has_surplus() {
   return blocks_.get_available_count() > block_batch_size_ * kMaxBatchesPerPool ||
          (blocks_.get_fragment_count() > kMaxFragmentCount && blocks_.get_available_count() > 0) ||
-         blocks_.has_withheld_ranges() ||
+         blocks_.has_unusable_ranges() ||
          records_.get_count() > record_batch_size_ * kMaxBatchesPerPool;
 }
 
