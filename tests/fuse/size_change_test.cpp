@@ -1,5 +1,7 @@
 // Changes of the cached size beside cached pages and unanswered requests.
+#include <linux/capability.h>
 #include <sys/sendfile.h>
+#include <sys/syscall.h>
 
 #include "fuse/caller/process_files.h"
 #include "fuse/mounted_session.h"
@@ -99,15 +101,31 @@ TEST_F(SizeChangeTest, NewFileGetsItsSizeBackWhileItsDirectoryIsLocked) {
   EXPECT_EQ(removal.get(), 0);
 }
 
-// A node ID of 0 fails the file handle, as a lack of privileges does.
 TEST_F(SizeChangeTest, WorkerReachesAnOpenFileWithoutAHandleOrAPath) {
   const InodeId id = create_remotely("log", "header:");
   const FileDescriptor file = open_file("log");
   InodeOpener opener(get_device_number(get_path("")), get_path(""));
-  const auto inode = opener.open_inode({.id = id, .path = "/previous-name", .is_open = true},
-                                       [](JobStage /*stage*/) {});
+  std::shared_ptr<const OpenedInode> inode;
+  std::thread([&] {
+    __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, 2> capabilities{};
+    ASSERT_EQ(::syscall(SYS_capset, &header, capabilities.data()), 0);
+    inode = opener.open_inode({.id = id, .path = "/previous-name", .is_open = true},
+                              [](JobStage /*stage*/) {});
+  }).join();
   ASSERT_NE(inode, nullptr);
   EXPECT_EQ(get_cached_size(inode->descriptor), 7);
+}
+
+// The kernel has no inode with the node ID 0. Only a scan of all descriptors would find the file.
+TEST_F(SizeChangeTest, WorkerScansNoDescriptorsForAnEvictedInode) {
+  if (::geteuid() != 0) {
+    GTEST_SKIP() << "file handles need root";
+  }
+  const InodeId id = create_remotely("log", "header:");
+  const FileDescriptor file = open_file("log");
+  InodeOpener opener(get_device_number(get_path("")), get_path(""));
+  EXPECT_EQ(opener.open_inode({.id = id, .is_open = true}, [](JobStage /*stage*/) {}), nullptr);
 }
 
 }  // namespace

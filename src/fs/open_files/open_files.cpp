@@ -1,6 +1,7 @@
 #include "fs/open_files/open_files.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "fs/request_waits.h"
 #include "runtime/combinators.h"
 
@@ -171,7 +172,7 @@ Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
     if (is_open(push->file)) {
       pusher_.accept_push(std::move(*push));
     }
-  } else {
+  } else if (unanswered_request_ids_.insert(message.request_id).second) {
     const auto* update = std::get_if<SizeUpdate>(&message.body);
     const InodeId file = update != nullptr ? update->file : std::get<UseQuery>(message.body).file;
     request_tasks_.spawn_inline(answer_request(sender, message, file));
@@ -181,6 +182,7 @@ Result<> OpenFiles::receive_message(NodeId sender, ByteSpan encoded_message) {
 
 Task<> OpenFiles::answer_request(NodeId sender, OpenFileMessage request, InodeId file) {
   const WaitLedger::Entry obligation = add_obligation(volume_, kWatcherRequestType, file);
+  const ScopeExit end_request([&] { unanswered_request_ids_.erase(request.request_id); });
   WatcherReply reply = WatcherReply::kOpen;
   if (!is_open(file)) {
     reply = WatcherReply::kNotOpen;

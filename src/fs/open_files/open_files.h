@@ -63,6 +63,7 @@ class OpenFiles {
   bool is_running_ = false;
   std::shared_ptr<const View> previous_view_;  // As of the last handle_view_change().
   std::set<InodeId> queued_files_;
+  std::set<uint64_t> unanswered_request_ids_;  // Their senders keep repeating them.
   WaitQueue view_changed_;
   TaskScope refresh_task_{volume_.get_loop()};
   TaskScope restore_tasks_;

@@ -60,7 +60,10 @@ std::shared_ptr<const OpenedInode> InodeOpener::open_inode(const WorkerTarget& t
   const std::shared_ptr<const Mount> mount = open_mount(report_stage);
   const auto inode = std::make_shared<OpenedInode>();
   inode->is_detached = mount->is_detached;
-  if (Result<FileDescriptor> descriptor = open_by_handle(mount->root.get(), target)) {
+  Result<FileDescriptor> descriptor = open_by_handle(mount->root.get(), target);
+  // The kernel has evicted the inode, so it is closed, although the daemon has yet to learn that.
+  const bool is_evicted = !descriptor && descriptor.error().code == ESTALE;
+  if (descriptor) {
     inode->descriptor = std::move(*descriptor);
   } else if (target.path.starts_with('/') || target.id == kRootInode) {
     // Unlike ".", the link needs no permission to search the root.
@@ -70,7 +73,7 @@ std::shared_ptr<const OpenedInode> InodeOpener::open_inode(const WorkerTarget& t
                         fmt::format("/proc/thread-self/fd/{}", mount->path_root.get()), 0)
             : open_path(target, mount->path_root.get(), target.path.substr(1), O_NOFOLLOW);
   }
-  if (!inode->descriptor.is_valid() && target.is_open) {
+  if (!inode->descriptor.is_valid() && target.is_open && !is_evicted) {
     *inode = {open_through_process(target)};
   }
   if (!inode->descriptor.is_valid()) {
