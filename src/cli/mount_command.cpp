@@ -45,6 +45,9 @@ Result<> run_mount(const MountArguments& arguments) {
   if (const std::optional<std::string> warning = describe_unsupported_platform()) {
     fmt::print(stderr, "warning: {}\n", *warning);
   }
+  if (options.is_writeback) {
+    fmt::print(stderr, "warning: {}\n", kWritebackWarning);
+  }
   const std::optional<FileDescriptor> supervisor =
       TRY(reuse_running_mount(kernel_options, option_list));
   if (supervisor) {
@@ -79,7 +82,8 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command->add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
   command
       ->add_option("-o,--options", arguments->option_lists,
-                   "Comma-separated: listen=HOST:PORT, cache_size=SIZE, writeback, hard, snapshot, "
+                   "Comma-separated: listen=HOST:PORT, cache_size=SIZE, durability=write|close, "
+                   "hard, snapshot, "
                    "adopt_device, end_quarantine, max_protocol=MAJOR.MINOR, master=prefer|never, "
                    "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
                    "noexec, sync, relatime")

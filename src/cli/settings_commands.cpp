@@ -19,17 +19,16 @@ struct SettingsArguments {
 
 Result<> run_tune(const SettingsArguments& arguments) {
   const std::string options = fmt::to_string(fmt::join(arguments.option_lists, ","));
-  const FilesystemOptions changes =
-      parse_mount_options(options).value_or(MountOptions()).filesystem;
+  const MountOptions changes = parse_mount_options(options).value_or(MountOptions());
   if (const auto memory_size = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::getpagesize());
-      changes.cache_size > memory_size) {
+      changes.filesystem.cache_size > memory_size) {
     return make_error(EINVAL, "a cache_size of {} exceeds the {} of memory of this machine",
-                      format_size(changes.cache_size), format_size(memory_size));
+                      format_size(changes.filesystem.cache_size), format_size(memory_size));
   }
   TRY(call_daemon(arguments.mountpoint, {{"command", kTuneCommand}, {"options", options}},
                   kClusterCommandTimeout));
   if (changes.is_writeback) {
-    fmt::print(stderr, "rollfs: warning: `writeback` has had no effect since release 1.2.1\n");
+    fmt::print(stderr, "rollfs: warning: {}\n", kWritebackWarning);
   }
   return {};
 }
@@ -65,7 +64,7 @@ void add_settings_commands(CLI::App& app, CommandAction& action) {
   tune->add_option("MOUNTPOINT", arguments->mountpoint, "Any path within a rollfs mount")
       ->required();
   tune->add_option("-o,--options", arguments->option_lists,
-                   "Comma-separated: cache_size=SIZE, hard, soft, writeback, nowriteback")
+                   "Comma-separated: cache_size=SIZE, hard, soft, durability=write|close")
       ->allow_extra_args(false)
       ->required();
   tune->footer(

@@ -295,7 +295,9 @@ Task<Result<nlohmann::json>> Daemon::report_status(ControlHandler handle_node_st
                             {"supervisor_pid", context_.supervisor_id}};
   }
   status["is_hard"] = options.is_hard;
-  status["is_writeback"] = options.filesystem.is_writeback;
+  status["is_writeback"] = options.is_writeback;
+  status["durability"] = format_durability(
+      options.filesystem.allows_deferral ? options.filesystem.durability : DurabilityMode::kWrite);
   status["is_snapshot"] = options.is_snapshot;
   status["remaining_freeze_ms"] = freezer_->get_remaining_time() / 1ms;
   co_return status;

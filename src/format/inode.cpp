@@ -55,7 +55,7 @@ struct DiskInodeExtension {
   Le32 write_intent;
   Le32 xattr_checksum;
   Le40 last_parent;
-  boost::endian::little_uint56_t first_deferred_block;
+  boost::endian::little_uint56_t first_deferred_offset;
 };
 static_assert(sizeof(DiskInodeExtension) == 32);
 
@@ -100,7 +100,7 @@ uint32_t encode_flags(const InodeFields& fields) {
   }
   if (fields.has_format_2) {
     flags |= kFlagFormat2 | (fields.is_system_file ? kFlagSystemFile : 0) |
-             (fields.first_deferred_block ? kFlagDefersData : 0) |
+             (fields.first_deferred_offset ? kFlagDefersData : 0) |
              (fields.has_zeros_past_end ? kFlagZerosPastEnd : 0) |
              (fields.is_sealed ? kFlagSealed : 0) |
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
@@ -117,7 +117,7 @@ DiskInodeExtension encode_extension(const InodeFields& fields) {
           .write_intent = fields.write_intent,
           .xattr_checksum = fields.xattr_checksum,
           .last_parent = fields.last_parent,
-          .first_deferred_block = fields.first_deferred_block.value_or(0)};
+          .first_deferred_offset = fields.first_deferred_offset.value_or(0)};
 }
 
 void decode_extension(const DiskInodeExtension& extension, uint32_t flags, InodeFields& fields) {
@@ -135,7 +135,7 @@ void decode_extension(const DiskInodeExtension& extension, uint32_t flags, Inode
   fields.last_parent = extension.last_parent;
   fields.history = decode_history(extension.history);
   if ((flags & kFlagDefersData) != 0) {
-    fields.first_deferred_block = extension.first_deferred_block;
+    fields.first_deferred_offset = extension.first_deferred_offset;
   }
   if (S_ISREG(fields.mode)) {
     fields.data_version = std::exchange(fields.device_number, 0);

@@ -31,6 +31,8 @@ inline uint32_t make_member_tag(NodeId id) {
   return static_cast<uint32_t>(id.incarnation << 12U) | (id.slot + 1U);
 }
 
+inline constexpr uint64_t kMaxFirstDeferredOffset = (uint64_t{1} << 56U) - 1;
+
 struct InodeFields {
   uint32_t generation = 0;
   uint32_t mode = 0;
@@ -79,8 +81,8 @@ struct InodeFields {
   bool has_removed_link = false;    // Otherwise `last_parent` certainly has a name of the file.
   // A slot table still has the orphan entry from its creation by O_TMPFILE, also if it has a link.
   bool is_temporary = false;
-  // Regular files only. A node may have acknowledged data from this block on without a commit.
-  std::optional<uint64_t> first_deferred_block;
+  // Regular files only. A node may have acknowledged data from this byte on without a commit.
+  std::optional<uint64_t> first_deferred_offset;
   RecordHistory history;
 
   [[nodiscard]] bool has_unfinished_hole() const { return hole_end != 0; }

@@ -40,8 +40,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 dependencies.kernel_cache,
                 log_,
                 dependencies.slot,
-                options.allows_writeback,
-                options.allows_writeback && options.is_writeback,
+                options.allows_deferral,
+                options.durability,
                 std::move(dependencies.enable_unwritten_extents),
                 options.hint_inversion_percent},
         cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
@@ -130,6 +130,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     scratch_.stop();
     CO_TRY(co_await times_.publish_own_changes());
     co_await times_.stop();
+    CO_TRY(co_await commit_deferred_writes());
+    files_.get_deferred_writes().stop();
     references_.clear();
     open_files_.stop();
     CO_TRY(co_await log_.commit());
@@ -151,8 +153,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] bool has_flushed_for_stop() const override { return has_flushed_for_stop_; }
 
   void set_options(const FilesystemOptions& options) override {
-    volume_.is_writeback = volume_.allows_writeback && options.is_writeback;
+    volume_.durability = options.durability;
     budget_.set_cache_size(options.cache_size);
+  }
+
+  Task<Result<>> commit_deferred_writes() override {
+    return files_.get_deferred_writes().commit_all_files();
   }
 
   Task<Result<>> flush_data() override {
@@ -235,14 +241,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return inode && inodes_.has_unwritten_data(*inode);
   }
 
-  [[nodiscard]] std::vector<InodeId> list_uncommitted_inodes() const override {
-    return volume_.uncommitted_changes.list_inodes();
-  }
-
-  [[nodiscard]] bool has_uncommitted_inodes() const override {
-    return !volume_.uncommitted_changes.is_empty();
-  }
-
   [[nodiscard]] FilesystemStatistics get_statistics() const override {
     return {.orphan_count = orphans_.get_orphan_count(),
             .cached_data_size = cache_.get_size(),
@@ -285,6 +283,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> add_reference(InodeId id) override {
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
+    CO_TRY(co_await losses_.withdraw_deferral(id, fields));
     if (fields.link_count == 0) {
       CO_TRY(co_await files_.restore_cached_data(id));
       volume_.kernel_cache.drop_idle_references(id);
@@ -352,14 +351,18 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void record_close(InodeId id) override {
     open_files_.record_close(id);
+    files_.get_deferred_writes().handle_last_close(id);
     scratch_.start_confirmation(id);
   }
 
-  [[nodiscard]] bool has_unconfirmed_name(InodeId id) const override {
-    return scratch_.has_late_time(id);
+  [[nodiscard]] bool prepare_close(InodeId id) override {
+    return files_.get_deferred_writes().protect_data(id) || scratch_.has_late_time(id);
   }
 
-  Task<Result<>> confirm_name(InodeId id) override { return scratch_.confirm_name(id); }
+  Task<Result<>> finish_close(InodeId id) override {
+    CO_TRY(co_await files_.get_deferred_writes().commit_file(id));
+    co_return co_await scratch_.confirm_name(id);
+  }
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {
     budget_.record_operation();
@@ -461,14 +464,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return options.end_check == EndCheck::kNonBlocking ? make_error(kErrorNotAtEnd) : Result<>();
     }
     budget_.record_operation();
-    return and_then(resolver_.check_name(id, options.directory, options.name), [=, this] {
-      return scratch_.confirm_name_before(
-          id, [=, this] { return forwarder_.write(id, offset, data, options); });
-    });
+    return scratch_.confirm_name_before(
+        id, [=, this] { return forwarder_.write(id, offset, data, options); });
   }
 
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs) override {
-    CO_TRY(co_await confirm_name(id));
+    CO_TRY(co_await scratch_.confirm_name(id));
     co_return co_await files_.try_write_stores(id, runs);
   }
 
@@ -536,9 +537,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return losses_.inspect_lost_file(id);
   }
 
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id) override {
+    return losses_.read_lost_offset(id);
+  }
+
+  Task<Result<>> accept_lost_data(InodeId id) override { return losses_.accept_lost_data(id); }
+
   Task<Result<>> synchronize(InodeId id) override {
-    return and_then(scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); }),
-                    [=, this] { return losses_.report_data_loss(id); });
+    const bool has_lost_data = CO_TRY(co_await read_lost_offset(id)).has_value();
+    files_.get_deferred_writes().protect_data(id);
+    CO_TRY(co_await scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); }));
+    co_return has_lost_data ? make_error(EIO) : co_await losses_.report_data_loss(id);
   }
 
   Task<Result<>> synchronize_entries(InodeId directory) override {
@@ -590,7 +599,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_, quotas_};
   AttributeOperations attributes_{volume_,      space_, inodes_,  files_,
                                   directories_, times_, sharing_, quotas_};
-  XattrOperations xattrs_{volume_, space_, inodes_, directories_};
+  XattrOperations xattrs_{volume_, space_, inodes_, directories_, files_.get_deferred_writes()};
   WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
   NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};

@@ -7,6 +7,7 @@
 #include "disk/block_device.h"
 #include "dlm/lock_manager.h"
 #include "format/superblock.h"
+#include "fs/durability.h"
 #include "fs/filesystem.h"
 #include "fs/filesystem_inspection.h"
 
@@ -19,10 +20,9 @@ class Trimmer;
 
 struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
-  // Changes of data, names and attributes return before their commit.
-  bool is_writeback = false;
-  // If false, neither `is_writeback` nor a `writeback` directory has an effect. Fixed at the start.
-  bool allows_writeback = true;
+  DurabilityMode durability = DurabilityMode::kWrite;
+  // If false, neither `durability` nor kDurabilityXattr has an effect. Fixed at the start.
+  bool allows_deferral = true;
   // Only for simulations: how often a decision that affects only speed is inverted.
   uint32_t hint_inversion_percent = 0;
 };
@@ -79,11 +79,13 @@ class ClusterFilesystem : public Filesystem {
   // True once stop() has made the changes of all calls durable. It may still wait for orphans.
   [[nodiscard]] virtual bool has_flushed_for_stop() const = 0;
 
-  // Applies `cache_size` and `is_writeback`.
+  // Applies `cache_size` and `durability`.
   virtual void set_options(const FilesystemOptions& options) = 0;
 
-  // Writes the data that exists only in the cache, and trims the log. Calls may continue meanwhile.
-  // Forwarded writes are refused for the next seconds.
+  // Commits the deferred changes, and removes their write intents.
+  virtual Task<Result<>> commit_deferred_writes() = 0;
+  // Also writes the data that exists only in the cache, and trims the log. Calls may continue
+  // meanwhile. Forwarded writes are refused for the next seconds.
   virtual Task<Result<>> flush_data() = 0;
   // Also publishes the times of shared directories, so that every change is durable. No call may be
   // pending, since each one can schedule another publication.

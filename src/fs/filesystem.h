@@ -58,9 +58,10 @@ struct NewFile {
   uint32_t group_id = 0;  // A set-group-ID parent overrides it.
   uint32_t device_number = 0;
   std::string symlink_target;
-  bool is_exclusive = true;           // If false, an existing entry is returned instead of EEXIST.
-  uint32_t umask = 0;                 // A default ACL of the parent overrides it.
-  bool is_opened_for_update = false;  // With O_RDWR, as a scratch file is. Only a hint.
+  bool is_exclusive = true;            // If false, an existing entry is returned instead of EEXIST.
+  uint32_t umask = 0;                  // A default ACL of the parent overrides it.
+  bool is_opened_for_update = false;   // With O_RDWR, as a scratch file is. Only a hint.
+  bool is_opened_for_writing = false;  // And without O_SYNC, so that its writes may be deferred.
   // The call may return before its commit. Every other call that could see the file waits for that,
   // so the creator confirms it with get_attributes().
   bool may_defer_commit = false;
@@ -122,10 +123,8 @@ struct WriteOptions {
   EndCheck end_check = EndCheck::kNone;
   bool clears_privileges = false;  // This and the next: as in AttributeChanges.
   Caller* caller = nullptr;
-  InodeId directory;      // Contains the file, if known. It or an ancestor can select `writeback`.
-  std::string_view name;  // In `directory`. Another node may have renamed the file since.
   // The data comes from a mapping. It is cut off at the end of the file, never forwarded, and
-  // committed even with `writeback`.
+  // never deferred.
   bool is_store = false;
   // If not empty, holds the data, optionally with zeros up to a multiple of the block size. The
   // filesystem may overwrite those, and keep it instead of making a copy.
@@ -283,6 +282,15 @@ class KernelCache {
   }
   // Starts to store the permissions that a failed node may have changed without sending them.
   virtual void refresh_permissions() {}
+
+  // Returns the value, never 0, that identifies this mount in the intents of deferred writes.
+  virtual uint32_t get_deferral_tag() { return 1; }
+  // True if `tag` is that value, and no earlier incarnation has lost a change of the file.
+  [[nodiscard]] virtual bool can_withdraw_intent(InodeId /*id*/, uint32_t /*tag*/) const {
+    return false;
+  }
+  // False if no descriptor of the open file has O_SYNC or O_DSYNC.
+  [[nodiscard]] virtual bool may_have_synchronous_descriptor(InodeId /*id*/) const { return false; }
 };
 
 // Every InodeId argument is kRootInode or is referenced by the caller. A referenced inode stays
@@ -347,10 +355,11 @@ class Filesystem {
   [[nodiscard]] virtual bool is_private_file(InodeId /*id*/) const { return false; }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
-  // True if the new file was taken for a scratch file, so that other nodes may not see its creation
-  // in the times of its directory yet. The caller has confirm_name() precede the reply to a close.
-  [[nodiscard]] virtual bool has_unconfirmed_name(InodeId /*id*/) const { return false; }
-  virtual Task<Result<>> confirm_name(InodeId /*id*/) { co_return {}; }
+  // Precedes the reply to each close. After true, that reply must follow finish_close().
+  [[nodiscard]] virtual bool prepare_close(InodeId /*id*/) { return false; }
+  // Commits the deferred changes. If the new file was taken for a scratch file, makes other nodes
+  // see its creation in the times of its directory.
+  virtual Task<Result<>> finish_close(InodeId /*id*/) { co_return {}; }
 
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
@@ -454,15 +463,19 @@ class Filesystem {
   virtual Task<Result<LostFileState>> inspect_lost_file(InodeId /*id*/) {
     co_return LostFileState::kIncomplete;
   }
-  // Makes the file or directory durable, with every earlier namespace change of this node.
+  // Yields the offset from which the file has lost deferred data, if it has. Reads that reach it,
+  // rename(), link() and synchronize() then fail with EIO, until a truncation to at most that
+  // offset or accept_lost_data().
+  virtual Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId /*id*/) {
+    co_return std::nullopt;
+  }
+  virtual Task<Result<>> accept_lost_data(InodeId /*id*/) { co_return {}; }
+  // Makes the file or directory durable, with every earlier change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
   // Makes other nodes commit their changes of the entries of `directory`.
   virtual Task<Result<>> synchronize_entries(InodeId /*directory*/) { co_return {}; }
   // True if the file loses acknowledged writes if this incarnation ends now.
   [[nodiscard]] virtual bool has_unwritten_data(InodeId /*id*/) const { return false; }
-  // Returns the inodes that may lose acknowledged changes of their entries or attributes then.
-  [[nodiscard]] virtual std::vector<InodeId> list_uncommitted_inodes() const { return {}; }
-  [[nodiscard]] virtual bool has_uncommitted_inodes() const { return false; }
 
   virtual Task<Result<SpaceUsage>> get_space_usage() = 0;
   // The same, narrowed to the quota of the directory tree that contains `id`.

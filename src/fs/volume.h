@@ -3,8 +3,8 @@
 
 #include "dlm/lock_manager.h"
 #include "fs/damage_report.h"
+#include "fs/durability.h"
 #include "fs/filesystem.h"
-#include "fs/uncommitted_changes.h"
 #include "rpc/protocol_version.h"
 #include "wal/write_ahead_log.h"
 
@@ -51,8 +51,8 @@ struct Volume {
   KernelCache& kernel_cache;
   WriteAheadLog& log;
   SlotIndex slot = 0;
-  bool allows_writeback = true;
-  bool is_writeback = false;  // Implies `allows_writeback`.
+  bool allows_deferral = true;
+  DurabilityMode durability = DurabilityMode::kWrite;
   // Precedes the first unwritten extent.
   std::function<Task<Result<>>()> enable_unwritten_extents;
   uint32_t hint_inversion_percent = 0;  // See apply_hint().
@@ -61,7 +61,6 @@ struct Volume {
   // The active version, or the target of a rollback for which this node has prepared.
   ProtocolVersion usable_version;
   bool is_changing_version = false;  // From the preparation of a change until the next view.
-  UncommittedChanges uncommitted_changes{log};
   std::function<void(DamageReport)> damage_handler;
 
   // Follows a failed read under the covering lock. Ignores every cause but a failed verification.
@@ -70,22 +69,6 @@ struct Volume {
       damage_handler(std::move(report));
     }
   }
-
-  // Commits a change of the names or attributes of `ids`, or only records it if `is_writeback`.
-  // The caller keeps its locks, so that its result is still current afterward.
-  [[nodiscard]] Task<Result<>> complete_change(std::initializer_list<InodeId> ids) {
-    if (!is_writeback) {
-      return log.commit();
-    }
-    for (const InodeId id : ids) {
-      uncommitted_changes.record_change(id);
-    }
-    record_deferred_change();
-    return Result<>();
-  }
-  // Follows each change that `is_writeback` defers. `sync MOUNTPOINT` confirms them all, so it must
-  // report the loss of any.
-  void record_deferred_change() { uncommitted_changes.record_change(kRootInode); }
 
   // The result can change at any suspension.
   [[nodiscard]] bool has_feature(ProtocolFeature feature) const {

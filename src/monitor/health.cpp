@@ -10,6 +10,7 @@
 #include "node/control/cluster_commands.h"
 #include "node/control/control_client.h"
 #include "node/control/quota_commands.h"
+#include "node/mount_options.h"
 
 namespace rollfs {
 namespace {
@@ -49,8 +50,7 @@ void check_local_node(const Json& status, Problems& problems) {
     problems.push_back({Severity::kCritical, "not_serving", "this node has no lease"});
   }
   if (status.value("is_writeback", false)) {
-    problems.push_back(
-        {Severity::kWarning, "obsolete_option", "the mount option `writeback` has no effect"});
+    problems.push_back({Severity::kWarning, "obsolete_option", std::string(kWritebackWarning)});
   }
   if (const int64_t duration = status.value("remaining_freeze_ms", int64_t{0}); duration > 0) {
     problems.push_back({Severity::kWarning, "frozen",

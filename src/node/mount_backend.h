@@ -22,8 +22,6 @@ class MountFrontend : public KernelCache {
   // The incarnation ends. Cancels every call into its filesystem before returning, and starts to
   // invalidate the kernel caches. The descriptors of `lost_files` fail from now on.
   virtual void detach_filesystem(const std::vector<InodeId>& lost_files) = 0;
-  // Precedes detach_filesystem(). The next fsync of each descriptor of `inodes` must fail.
-  virtual void record_lost_changes(const std::vector<InodeId>& /*inodes*/) {}
   // False if it was mounted before the volume had ACLs. The kernel cannot start to check them.
   [[nodiscard]] virtual bool can_enforce_acls() const { return true; }
 };

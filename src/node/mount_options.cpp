@@ -64,7 +64,7 @@ Result<MirrorScope> parse_mirror_scope(std::string_view value) {
 
 Result<> apply_flag(MountOptions& options, std::string_view name) {
   if (name == "writeback" || name == "nowriteback") {
-    options.filesystem.is_writeback = name == "writeback";
+    options.is_writeback = name == "writeback";
   } else if (name == "hard" || name == "soft") {
     options.is_hard = name == "hard";
   } else if (name == "snapshot") {
@@ -100,6 +100,12 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
     if (options.filesystem.cache_size < kMinCacheSize) {
       return make_error(EINVAL, "the minimum is {}", format_size(kMinCacheSize));
     }
+  } else if (name == "durability") {
+    const std::optional<DurabilityMode> durability = parse_durability(value);
+    if (!durability) {
+      return make_error(EINVAL, "expected write or close");
+    }
+    options.filesystem.durability = *durability;
   } else if (name == "max_protocol") {
     options.max_protocol = TRY(parse_version(value));
   } else if (name == "master") {
@@ -133,8 +139,8 @@ std::vector<std::string> split_options(std::string_view text) {
 }
 
 bool is_changeable_option(std::string_view item) {
-  return item.starts_with("cache_size=") || item == "hard" || item == "soft" ||
-         item == "writeback" || item == "nowriteback";
+  return item.starts_with("cache_size=") || item.starts_with("durability=") || item == "hard" ||
+         item == "soft" || item == "writeback" || item == "nowriteback";
 }
 
 }  // namespace
@@ -153,12 +159,10 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
   }
   // mount(8) passes `rw` unless it is given `ro`.
   options.mount_flags |= options.is_snapshot ? MS_RDONLY : 0;
-  // The kernel sends a FUSE mount no request for sync() or syncfs(), so they could not wait for a
-  // deferred commit. `is_writeback` stays for a live return to an earlier release.
-  options.filesystem.allows_writeback = false;
   // Both options promise durable replies.
-  options.filesystem.is_writeback &=
+  options.filesystem.allows_deferral =
       !options.is_exported && (options.mount_flags & MS_SYNCHRONOUS) == 0;
+  options.is_writeback &= options.filesystem.allows_deferral;
   return options;
 }
 
@@ -166,8 +170,8 @@ Result<std::string> change_mount_options(std::string_view text, std::string_view
   for (const std::string& item : split_options(changes)) {
     if (!is_changeable_option(item)) {
       return make_error(EINVAL,
-                        "cannot apply '{}' to a live mount; expected cache_size=SIZE, hard, soft, "
-                        "writeback or nowriteback",
+                        "cannot apply '{}' to a live mount; expected cache_size=SIZE, hard, soft "
+                        "or durability=write|close",
                         item);
     }
   }
@@ -178,7 +182,10 @@ Result<std::string> change_mount_options(std::string_view text, std::string_view
   if (options.is_hard) {
     items.emplace_back("hard");
   }
-  if (options.filesystem.is_writeback) {
+  if (options.filesystem.durability == DurabilityMode::kClose) {
+    items.emplace_back("durability=close");
+  }
+  if (options.is_writeback) {
     items.emplace_back("writeback");
   }
   return fmt::to_string(fmt::join(items, ","));

@@ -13,18 +13,23 @@
 
 namespace rollfs {
 
+inline constexpr std::string_view kWritebackWarning =
+    "the mount option `writeback` has had no effect since release 1.2.1; use `durability=close`";
+
 struct MountOptions {
   // listen=HOST:PORT. The default is the local address of the disk connection, or
   // find_host_address() for a block device, with a port that the kernel assigns.
   std::optional<Address> listen_address;
-  FilesystemOptions filesystem;                          // cache_size=SIZE, writeback
+  FilesystemOptions filesystem;                          // cache_size=SIZE, durability=write|close
   std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
   MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
   MirrorScope mirror = MirrorScope::kRecentLocks;        // mirror=mastered|recent|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
   std::string name;
-  Duration network_delay{};         // network_delay=DURATION, half of the added round trip
-  bool is_hard = false;             // hard: calls wait for a rejoin instead of failing with EIO
+  Duration network_delay{};  // network_delay=DURATION, half of the added round trip
+  bool is_hard = false;      // hard: calls wait for a rejoin instead of failing with EIO
+  // writeback. It has no effect, and stays for a live return to an earlier release.
+  bool is_writeback = false;
   bool allows_other_users = false;  // allow_other
   bool is_exported = false;         // export
   bool is_snapshot = false;         // snapshot: see make_snapshot_opener()
@@ -39,7 +44,7 @@ struct MountOptions {
 Result<MountOptions> parse_mount_options(std::string_view text);
 
 // Returns the list `text` after `changes`, a list of the options that a live mount can change. The
-// result has neither `soft` nor `nowriteback`, which release 1.1.1 lacks.
+// result has no `soft`, `nowriteback` or `durability=write`, which earlier releases lack.
 Result<std::string> change_mount_options(std::string_view text, std::string_view changes);
 
 // Returns "HOSTNAME:MOUNTPOINT", shortened to the limit of `name`.

@@ -536,12 +536,7 @@ class RejoiningNode final : public Node {
   void end_incarnation() {
     std::ranges::for_each(incarnation_scopes_, &TaskScope::cancel_all);
     if (incarnation_ && incarnation_->is_admitted()) {
-      const ClusterFilesystem& filesystem = incarnation_->get_filesystem();
-      const std::vector<InodeId> lost_files = filesystem.list_files_with_unwritten_data();
-      if (is_frontend_attached_) {
-        frontend_.record_lost_changes(filesystem.list_uncommitted_inodes());
-      }
-      detach_frontend(lost_files);
+      detach_frontend(incarnation_->get_filesystem().list_files_with_unwritten_data());
       earlier_lock_message_count_ = get_status().locks.messages_sent;
       previous_key_ = incarnation_->get_membership().get_reservation_key();
     }

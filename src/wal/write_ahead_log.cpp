@@ -16,8 +16,6 @@ constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
 constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
-constexpr uint64_t kMinDelayedStagedSize = 512 * kKiB;
-constexpr Duration kMaxCancellationDelay = 1ms;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
 
@@ -210,21 +208,6 @@ void WriteAheadLog::advance_periodic_commit(Duration max_advance) {
   }
 }
 
-void WriteAheadLog::expect_cancellation() {
-  if (!cancellation_deadline_) {
-    cancellation_deadline_ = environment_.loop.get_time() + kMaxCancellationDelay;
-  }
-}
-
-void WriteAheadLog::end_cancellation_wait() {
-  if (staged_blocks_.get_size() < kMinDelayedStagedSize) {
-    cancellation_deadline_.reset();
-  } else if (cancellation_deadline_) {
-    cancellation_deadline_ = TimePoint::min();
-    committer_wakeup_.notify_all();
-  }
-}
-
 void WriteAheadLog::fail(const Error& error) {
   if (!failure_) {
     failure_ = error;
@@ -319,9 +302,6 @@ Task<> WriteAheadLog::run_committer() {
       result = co_await switch_format();
     } else if (!commit_deadline_ || !can_seal()) {
       co_await committer_wakeup_.wait();
-    } else if (cancellation_deadline_ && staged_blocks_.get_size() >= kMinDelayedStagedSize &&
-               environment_.loop.get_time() < *cancellation_deadline_) {
-      co_await committer_wakeup_.wait_until(*cancellation_deadline_);
     } else if ((!is_commit_started_ || durable_sequence_ < next_sequence_ - 1) &&
                environment_.loop.get_time() < *commit_deadline_) {
       co_await committer_wakeup_.wait_until(*commit_deadline_);
@@ -407,7 +387,6 @@ bool WriteAheadLog::try_seal_transaction() {
   }
   commit_deadline_.reset();
   is_commit_started_ = false;
-  cancellation_deadline_.reset();
   ++seal_count_;
   commit_progress_.notify_all();
   if (!entry.updates.empty() || !block_writes.empty()) {

@@ -105,6 +105,11 @@ class WriteAheadLog {
   // has one, the commit takes one disk round trip instead of two.
   void stage_blocks(BlockNumber first_block, const Buffer& data,
                     std::span<const uint64_t> block_hashes = {});
+  // True if the running transaction writes all of the blocks, so that stage_blocks() can replace
+  // their data.
+  [[nodiscard]] bool has_staged_blocks(BlockNumber first_block, uint64_t count) const {
+    return staged_blocks_.contains(first_block, count);
+  }
 
   // True if the running transaction may grow by one more operation.
   [[nodiscard]] bool has_capacity() const;
@@ -124,10 +129,6 @@ class WriteAheadLog {
   void start_commit();
   // The same, if the periodic commit is at most `max_advance` away.
   void advance_periodic_commit(Duration max_advance);
-  // The next call may cancel the last change, as an unlink does a create. Until then, or for 1 ms
-  // per transaction, large writes wait for their commit, so that the call need not wait for theirs.
-  void expect_cancellation();
-  void end_cancellation_wait();
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
   // As commit(), and leaves proof of that on the disk. Without it, a replay cannot tell damage to
@@ -223,7 +224,6 @@ class WriteAheadLog {
   std::optional<TimePoint> commit_deadline_;  // Set while it has changes.
   bool is_commit_started_ = false;
   std::optional<TimePoint> sharing_deadline_;  // Set while commit_shared() waits for a caller.
-  std::optional<TimePoint> cancellation_deadline_;
   uint64_t seal_count_ = 0;
 
   // The sectors that are newer than their home, by offset.

@@ -148,7 +148,7 @@ TEST_F(GoldenBytesTest, InodeOfFormat2) {
                            .xattr_checksum = 0x43,
                            .project_id = 0x44,
                            .last_parent = 0x45,
-                           .first_deferred_block = 0x46,
+                           .first_deferred_offset = 0x46,
                            .history = {0x47, 0x48}},
                           inode_.root};
   const Bytes golden = join_bytes(

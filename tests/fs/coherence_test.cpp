@@ -1,4 +1,4 @@
-// Durability, coherence between nodes, atomicity of writes, and the commit policy.
+// DurabilityMode, coherence between nodes, atomicity of writes, and the commit policy.
 #include "fs/filesystem_fixture.h"
 
 namespace rollfs {
@@ -12,22 +12,17 @@ using CoherenceTest = FilesystemTest;
 using CoherenceRaceTest = SeededFilesystemTest;
 INSTANTIATE_TEST_SUITE_P(Seeds, CoherenceRaceTest, testing::Range<uint64_t>(1, 9));
 
-constexpr FilesystemOptions kWriteback{.is_writeback = true};
-
 TEST_F(CoherenceTest, ReadSeesTheLastWriteOfAnyNode) {
-  for (const bool is_writeback : {false, true}) {
-    start_cluster({.mount = {.filesystem = {.is_writeback = is_writeback}}});
-    const InodeId file = require_value(get_node(0).create_file("/file"));
-    require_value(get_node(1).open_file("/file"));
-    require_value(get_node(2).open_file("/file"));
-    for (size_t round = 0; round < 9; ++round) {
-      const std::string data = generate_data(5000 + round * 1000, round);
-      ASSERT_OK(get_node(round % 3).write_data(file, 0, data));
-      for (size_t reader = 0; reader < 3; ++reader) {
-        ASSERT_TRUE(has_content(get_node(reader).read_data(file, 0, kMiB), data));
-      }
+  start_cluster();
+  const InodeId file = require_value(get_node(0).create_file("/file"));
+  require_value(get_node(1).open_file("/file"));
+  require_value(get_node(2).open_file("/file"));
+  for (size_t round = 0; round < 9; ++round) {
+    const std::string data = generate_data(5000 + round * 1000, round);
+    ASSERT_OK(get_node(round % 3).write_data(file, 0, data));
+    for (size_t reader = 0; reader < 3; ++reader) {
+      ASSERT_TRUE(has_content(get_node(reader).read_data(file, 0, kMiB), data));
     }
-    ASSERT_OK(cluster_->run_fsck());
   }
 }
 
@@ -87,48 +82,6 @@ TEST_F(CoherenceTest, NamespaceChangesCommitWithin100Milliseconds) {
   crash_and_restart_cluster();
   EXPECT_THAT(require_value(get_node(1).list_directory("/")), ElementsAre("directory", "link"));
   EXPECT_TRUE(has_content(get_node(1).read_file("/link"), "target"));
-}
-
-TEST_F(CoherenceTest, WritebackDefersTheCommitUntilFsyncOrTheTimer) {
-  start_cluster({.mount = {.filesystem = kWriteback}});
-  const InodeId file = require_value(get_node(0).create_file("/file"));
-  ASSERT_OK(get_node(0).write_data(file, 0, "first"));
-  ASSERT_OK(get_node(0).synchronize_file(file));
-  const uint64_t commit_count = get_node(0).get_status().filesystem.commit_count;
-  ASSERT_OK(get_node(0).write_data(file, 0, "never committed"));
-  ASSERT_OK(get_node(0).rename_file("/file", "/renamed"));
-  EXPECT_EQ(get_node(0).get_status().filesystem.commit_count, commit_count);
-  crash_and_restart_cluster();
-  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), "first"));
-
-  ASSERT_OK(get_node(1).write_file("/file", "second"));
-  cluster_->advance_clock(100ms);
-  crash_and_restart_cluster();
-  EXPECT_TRUE(has_content(get_node(2).read_file("/file"), "second"));
-}
-
-TEST_F(CoherenceTest, FsyncCoversTheDeferredWriteOfAnotherNode) {
-  start_cluster({.mount = {.filesystem = kWriteback}});
-  const InodeId file = require_value(get_node(0).create_file("/file"));
-  require_value(get_node(1).open_file("/file"));
-  ASSERT_OK(get_node(0).write_data(file, 0, "data"));
-  ASSERT_OK(get_node(1).synchronize_file(file));
-  crash_and_restart_cluster();
-  EXPECT_TRUE(has_content(get_node(2).read_file("/file"), "data"));
-}
-
-TEST_F(CoherenceTest, DescriptorFailsAfterFencingDiscardedItsDeferredWrite) {
-  start_cluster({.mount = {.filesystem = kWriteback}});
-  const InodeId file = require_value(get_node(0).create_file("/file"));
-  ASSERT_OK(get_node(0).write_data(file, 0, "first"));
-  ASSERT_OK(get_node(0).synchronize_file(file));
-  ASSERT_OK(get_node(0).write_data(file, 0, "later"));
-  ASSERT_OK(cluster_->fence_node(0));
-  get_node(0).set_paused(false);
-  ASSERT_OK(cluster_->wait_until_stable());
-
-  EXPECT_EQ(get_error_code(get_node(0).synchronize_file(file)), EIO);
-  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), "first"));
 }
 
 TEST_P(CoherenceRaceTest, CrashLeavesAllOrNothingOfAWrite) {

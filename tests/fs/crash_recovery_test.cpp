@@ -149,7 +149,7 @@ TEST_P(CrashRecoveryTest, CrashWithAFullLogLosesNoAcknowledgedWrite) {
 }
 
 TEST_P(CrashRecoveryTest, ReclaimOfALargeFileThatACrashInterruptsIsFinishedByAnotherNode) {
-  start_cluster({.seed = GetParam(), .mount = {.filesystem = {.is_writeback = true}}});
+  start_cluster({.seed = GetParam()});
   const FreeSpace empty_space = get_free_space(2);
   const InodeId file = require_value(get_node(0).create_file("/file"));
   for (uint64_t index = 0; index < 2500; ++index) {

@@ -8,7 +8,7 @@ namespace {
 class FileDataTest : public SeededFilesystemTest {
  protected:
   void crash_during_truncation() {
-    create_file({.mount = {.filesystem = kWriteback}});
+    create_file({});
     write_extents(2500);
     ASSERT_OK(get_node(0).synchronize_file(file_));
     cluster_->get_disk().set_latency(20ms, 1ms);  // Reading the leaves spans several commits.
@@ -75,8 +75,6 @@ class FileDataTest : public SeededFilesystemTest {
     }
   }
 
-  static constexpr FilesystemOptions kWriteback{.is_writeback = true};
-
   std::set<uint64_t> unreadable_offsets_;
   InodeId file_;
   std::string model_;
@@ -87,7 +85,7 @@ class FileDataTest : public SeededFilesystemTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, FileDataTest, testing::Range<uint64_t>(1, 3));
 
 TEST_P(FileDataTest, TreeOfThreeLevelsGrowsAndShrinks) {
-  create_file({.node_count = 2, .mount = {.filesystem = kWriteback}});
+  create_file({.node_count = 2});
   write_extents(2500);
   ASSERT_EQ(read_inode_record(file_).root.level, 2);
   apply_random_operations(100);
@@ -183,8 +181,11 @@ TEST_P(FileDataTest, CacheStaysWithinItsSize) {
 using BulkWriteTest = FilesystemTest;
 
 TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
-  start_cluster({.node_count = 1, .mount = {.filesystem = {.is_writeback = true}}});
+  start_cluster({.node_count = 1, .mount = {.filesystem = {.durability = DurabilityMode::kClose}}});
   SimulatedNode& node = get_node(0);
+  const InodeId log = require_value(node.create_file("/log"));
+  ASSERT_OK(node.run_task(node.get_mount().open_descriptor(log, DescriptorMode::kWrite)));
+  ASSERT_OK(node.truncate_file(log, 0));
   const std::string data = generate_data(kMiB / 4, 1);
   std::vector<InodeId> files;
   while (files.size() < 40) {
@@ -200,37 +201,10 @@ TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
                         node.get_mount().write(file, 0, as_bytes(std::string_view(data)), {}));
     cluster_->advance_clock(1ms);
   }
-  const PendingCall<Entry> creation(
-      node, node.get_mount().create(kRootInode, "scratch", {.mode = S_IFREG | 0644}));
+  const PendingCall change(node, node.get_mount().set_attributes(log, {.permissions = 0600}));
   cluster_->advance_clock(1ms);
-  EXPECT_TRUE(creation.is_finished());
+  EXPECT_TRUE(change.is_finished());
   for (PendingCall<void>& write : writes) {
-    EXPECT_OK(write.wait_for_result());
-  }
-}
-
-TEST_F(BulkWriteTest, CommitOfALargeWriteDoesNotSeparateACreateFromItsUnlink) {
-  start_cluster({.node_count = 1, .mount = {.filesystem = {.is_writeback = true}}});
-  SimulatedNode& node = get_node(0);
-  const std::string data = generate_data(kMiB, 1);
-  const InodeId stream = require_value(node.create_file("/stream"));
-  ASSERT_OK(node.run_task(
-      node.get_mount().change_range(stream, {.size = data.size(), .allocates_space = true})));
-  for (const bool has_large_write : {false, false, true}) {
-    cluster_->advance_clock(1s);
-    const NewFile file{.mode = S_IFREG | 0644, .is_opened_for_update = true};
-    const InodeId scratch =
-        require_value(node.run_task(node.get_mount().create(kRootInode, "scratch", file)))
-            .attributes.id;
-    PendingCall<void> write(
-        node,
-        node.get_mount().write(
-            stream, 0, as_bytes(std::string_view(data)).first(has_large_write ? kMiB : 0), {}));
-    cluster_->advance_clock(300us);
-    const ProbeCounter probes;
-    ASSERT_OK(node.unlink_file("/scratch"));
-    ASSERT_OK(node.write_data(scratch, 0, "data"));
-    EXPECT_TRUE(!has_large_write || probes.get_count("fs.unlink_committed_for_write") == 0);
     EXPECT_OK(write.wait_for_result());
   }
 }

@@ -61,7 +61,7 @@ class HoleTest : public SeededFilesystemTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, HoleTest, testing::Range<uint64_t>(1, 3));
 
 TEST_P(HoleTest, SeeksAcrossLeaves) {
-  create_file({.node_count = 2, .mount = {.filesystem = {.is_writeback = true}}});
+  create_file({.node_count = 2});
   write_extents(500);
   const uint64_t size = 2000 * kBlockSize + 5;
   ASSERT_OK(get_node(0).truncate_file(file_, size));
@@ -108,7 +108,7 @@ TEST_P(HoleTest, FreesOnlyWholeBlocks) {
 }
 
 TEST_P(HoleTest, RandomChangesMatchModel) {
-  create_file({.node_count = 2, .mount = {.filesystem = {.is_writeback = true}}});
+  create_file({.node_count = 2});
   write_extents(450);
   for (size_t step = 0; step < 150; ++step) {
     const size_t offset = generate_below(model_.size() + 20'000);
@@ -143,7 +143,7 @@ TEST_P(HoleTest, PreallocationCountsOnlyTheHoles) {
 
 // A node that has not cached the tree reads one leaf per step, and other calls commit in between.
 TEST_P(HoleTest, CrashLeavesWholeHole) {
-  create_file({.node_count = 2, .mount = {.filesystem = {.is_writeback = true}}});
+  create_file({.node_count = 2});
   write_extents(2000);
   const RangeChange change{.offset = 100, .size = model_.size() - 200, .zeroes_data = true};
   const InodeId other = require_value(get_node(1).create_file("/other"));

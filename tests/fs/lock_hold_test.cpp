@@ -44,7 +44,7 @@ class LockHoldTest : public FilesystemTest {
 
   // Returns the statistics of the writer and of the reader.
   std::pair<CallStatistics, CallStatistics> run_writer_and_reader(Duration reader_interval) {
-    start_cluster({.node_count = 2, .mount = {.filesystem = {.is_writeback = is_writeback_}}});
+    start_cluster({.node_count = 2});
     require_value(get_node(0).create_directory("/directory"));
     const InodeId directory = require_value(get_node(0).open_file("/directory"));
     require_value(get_node(1).open_file("/directory"));
@@ -54,15 +54,9 @@ class LockHoldTest : public FilesystemTest {
                        repeat_call(get_node(1), directory, look_up_name, reader_interval));
     return {require_value(writer.wait_for_result()), require_value(reader.wait_for_result())};
   }
-  bool is_writeback_ = false;
 };
 
-class WritebackLockHoldTest : public LockHoldTest {
- protected:
-  WritebackLockHoldTest() { is_writeback_ = true; }
-};
-
-TEST_F(WritebackLockHoldTest, EachTransferOfTheIndexServesManyCallsOfABusyWriterAndReader) {
+TEST_F(LockHoldTest, EachTransferOfTheIndexServesManyCallsOfABusyWriterAndReader) {
   const auto [writer, reader] = run_writer_and_reader(kBusyInterval);
   const size_t transfer_count =
       get_node(1).get_mount().get_kernel_cache_calls().revoked_entries.size();

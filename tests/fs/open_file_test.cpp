@@ -121,7 +121,9 @@ INSTANTIATE_TEST_SUITE_P(Seed, OpenFileFaultTest, testing::Range<uint64_t>(1, 13
                          testing::PrintToStringParamName());
 
 TEST_P(OpenFileTest, EachChangeOfTheSizeReachesAnOpenFileBeforeItReturns) {
-  create_shared_file({.node_count = 3, .mount = {.filesystem = {.is_writeback = true}}});
+  create_shared_file(
+      {.node_count = 3, .mount = {.filesystem = {.durability = DurabilityMode::kClose}}});
+  ASSERT_OK(open_descriptor(0, kWrite));
   ASSERT_OK(open_descriptor(1, kRead));
   ASSERT_OK(get_node(0).append_data(id_, kRecord));
   EXPECT_EQ(get_cached_size(1), 10);

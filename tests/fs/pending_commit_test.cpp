@@ -6,10 +6,8 @@ namespace {
 
 class PendingCommitTest : public FilesystemTest {
  protected:
-  void start_node(bool is_writeback = false) {
-    SimulatedClusterOptions options{.node_count = 1};
-    options.mount.filesystem.is_writeback = is_writeback;
-    start_cluster(options);
+  void start_node() {
+    start_cluster({.node_count = 1});
     ASSERT_OK(get_node(0).write_file("/file", "old"));
     file_ = require_value(get_node(0).open_file("/file"));
     cluster_->advance_clock(2s);
@@ -84,11 +82,6 @@ TEST_F(PendingCommitTest, NoCallShowsARenameBeforeItIsDurable) {
 TEST_F(PendingCommitTest, ReadDoesNotWaitForTheWriteOfAnotherFile) {
   start_node();
   EXPECT_FALSE(waits_for_commit(append_block(), get_filesystem().get_attributes(kRootInode)));
-}
-
-TEST_F(PendingCommitTest, ReadDoesNotWaitWithWriteback) {
-  start_node(/*is_writeback=*/true);
-  EXPECT_FALSE(waits_for_commit(append_block(), get_filesystem().read(file_, kBlockSize, 1)));
 }
 
 TEST_F(PendingCommitTest, ReadOfAPrivateUnlinkedFileDoesNotWait) {

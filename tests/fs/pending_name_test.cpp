@@ -17,10 +17,7 @@ NewFile make_scratch_file() { return {.mode = S_IFREG, .is_opened_for_update = t
 class PendingNameTest : public SeededFilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = kNodeCount,
-                   .seed = GetParam(),
-                   .mount = {.filesystem = {.is_writeback = is_writeback_}},
-                   .format = format_});
+    start_cluster({.node_count = kNodeCount, .seed = GetParam(), .format = format_});
     prepare_directory();
   }
 
@@ -68,7 +65,6 @@ class PendingNameTest : public SeededFilesystemTest {
 
   InodeId directory_;
   size_t scratch_file_count_ = 0;
-  bool is_writeback_ = false;
   std::optional<uint32_t> format_;
 };
 
@@ -80,23 +76,17 @@ class Format1PendingNameTest : public PendingNameTest {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Format1PendingNameTest, testing::Range<uint64_t>(1, 6));
 
-class WritebackPendingNameTest : public PendingNameTest {
- protected:
-  WritebackPendingNameTest() { is_writeback_ = true; }
-};
-
 INSTANTIATE_TEST_SUITE_P(Seeds, PendingNameTest, testing::Range<uint64_t>(1, 6));
-INSTANTIATE_TEST_SUITE_P(Seeds, WritebackPendingNameTest, testing::Range<uint64_t>(1, 6));
 
-TEST_P(WritebackPendingNameTest, OverlappingScratchFilesNeitherWaitForEachOtherNorUseTheDisk) {
-  const uint64_t written_size = get_written_size();
+TEST_P(PendingNameTest, OverlappingScratchFilesDoNotWaitForEachOther) {
+  const Duration start_time = get_elapsed_time();
   const InodeId file = create_pending_name();
   for (const size_t index : {0, 2, 3, 4}) {
     use_scratch_file(index);
   }
   ASSERT_OK(get_node(1).unlink_file("/shared/file"));
   get_node(1).close_file(file);
-  EXPECT_EQ(get_written_size(), written_size);
+  EXPECT_LT(get_elapsed_time() - start_time, 20ms);
 }
 
 TEST_P(PendingNameTest, LookupOnAnotherNodeLeavesTheNamePending) {
@@ -263,13 +253,20 @@ TEST_P(PendingNameTest, RemovalThatAnotherNodeHasSeenSurvivesACrash) {
 }
 
 // The owner has yet to release the lock, and the file still has a link.
-TEST_P(WritebackPendingNameTest, LookupIgnoresTheValueOfARemovedName) {
-  create_pending_name();
-  ASSERT_OK(get_node(1).link_file("/shared/file", "/link"));
-  ASSERT_OK(find_file(2));
-  ASSERT_OK(get_node(1).unlink_file("/shared/file"));
-  EXPECT_EQ(get_error_code(find_file(3)), ENOENT);
-  EXPECT_EQ(probes_.get_count("fs.name_value_outdated"), 1);
+TEST_P(PendingNameTest, LookupIgnoresTheValueOfARemovedName) {
+  for (int index = 0; index < 10; ++index) {
+    const std::string name = fmt::format("file{}", index);
+    use_scratch_file(1);
+    create_pending_name(name);
+    ASSERT_OK(get_node(1).link_file("/shared/" + name, "/" + name));
+    ASSERT_OK(find_file(2, name));
+    cluster_->get_disk().pause_commands(20ms);
+    PendingCall unlink(get_node(1), get_node(1).get_mount().unlink(directory_, name));
+    cluster_->advance_clock(5ms);
+    EXPECT_EQ(get_error_code(find_file(3, name)), ENOENT);
+    EXPECT_OK(unlink.wait_for_result());
+  }
+  EXPECT_GT(probes_.get_count("fs.name_value_outdated"), 0);
 }
 
 TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {

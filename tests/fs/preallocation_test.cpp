@@ -103,7 +103,7 @@ TEST_P(PreallocationTest, ZeroedRangeKeepsItsBlocksOnAFullVolume) {
 
 // A write in place must not destroy blocks whose zeroing a crash can still undo.
 TEST_P(PreallocationTest, WriteToAZeroedRangeWaitsForTheZeroing) {
-  create_file({.disk = {.size = 64 * kMiB}, .mount = {.filesystem = {.is_writeback = true}}});
+  create_file({.disk = {.size = 64 * kMiB}});
   ASSERT_OK(write_range(0, 0, kMiB));
   ASSERT_OK(change_range(0, {.size = kMiB, .allocates_space = true, .zeroes_data = true}));
   const std::string zeros = model_;

@@ -17,7 +17,7 @@ Task<Result<T>> call_when_cancelled(std::function<Task<Result<T>>()> call) {
 class RequestCostTest : public FilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.mount = {.filesystem = {.is_writeback = is_writeback_}}});
+    start_cluster();
     require_value(get_node(0).create_directory("/directory"));
     directory_ = require_value(get_node(0).open_file("/directory"));
   }
@@ -38,12 +38,6 @@ class RequestCostTest : public FilesystemTest {
   InodeId directory_;
   std::string data_ = generate_data(10'000, 1);
   size_t file_count_ = 0;
-  bool is_writeback_ = false;
-};
-
-class WritebackRequestCostTest : public RequestCostTest {
- protected:
-  WritebackRequestCostTest() { is_writeback_ = true; }
 };
 
 TEST_F(RequestCostTest, CachedCallsNeedNoCoroutine) {
@@ -83,17 +77,6 @@ TEST_F(RequestCostTest, CancelledCallChangesNothingAlthoughItsLocksAreCached) {
   EXPECT_EQ(attributes.size, 0);
   EXPECT_EQ(attributes.mode, S_IFREG | 0600);
   EXPECT_EQ(get_error_code(node.open_file("/directory/new")), ENOENT);
-}
-
-TEST_F(WritebackRequestCostTest, CommittedNameIsRemovedDurablyBeforeTheFirstWriteStaysInTheCache) {
-  const InodeId file = require_value(get_node(0).create_file("/committed"));
-  cluster_->advance_clock(1s);
-  const uint64_t commit_count = get_statistics().commit_count;
-  ASSERT_OK(get_node(0).run_task(get_filesystem().unlink(kRootInode, "committed")));
-  ASSERT_EQ(get_statistics().commit_count, commit_count);
-
-  ASSERT_OK(get_node(0).write_data(file, 0, data_));
-  EXPECT_GT(get_statistics().commit_count, commit_count);
 }
 
 TEST_F(RequestCostTest, ScratchFileIsFreedInTheStepOfItsLastReference) {
@@ -150,25 +133,6 @@ TEST_F(RequestCostTest, ScratchFileCostsTwoCommits) {
   const uint64_t commit_count = get_statistics().commit_count;
   ASSERT_OK(get_node(0).write_data(create_unlinked_file(), 0, data_));
   EXPECT_EQ(get_statistics().commit_count - commit_count, 2);
-  EXPECT_EQ(probes_.get_count("fs.unlink_committed_for_write"), 0);
-}
-
-TEST_F(WritebackRequestCostTest, PeriodicWritesFallBetweenScratchFiles) {
-  share_directory("/directory");
-  const auto use_scratch_files = [&](size_t count) {
-    for (; count > 0; --count) {
-      const InodeId file = create_unlinked_file();
-      require_value(get_node(0).write_data(file, 0, data_));
-      cluster_->advance_clock(4ms);
-      get_node(0).get_mount().drop_references(file, 1);
-      cluster_->advance_clock(3ms);
-    }
-  };
-  use_scratch_files(100);
-
-  const uint64_t commit_count = get_statistics().commit_count;
-  use_scratch_files(300);
-  EXPECT_LE(get_statistics().commit_count - commit_count, 2);
 }
 
 }  // namespace

@@ -40,8 +40,11 @@ TEST_P(ScatteredStoreTest, CrashAtAnyTimeKeepsAllPagesOrNone) {
   }
 }
 
-TEST_P(ScatteredStoreTest, SingleRunIsCommittedDespiteWriteback) {
-  create_file({.disk = {.size = 64 * kMiB}, .mount = {.filesystem = {.is_writeback = true}}});
+TEST_P(ScatteredStoreTest, SingleRunIsCommittedDespiteCloseDurability) {
+  create_file({.disk = {.size = 64 * kMiB},
+               .mount = {.filesystem = {.durability = DurabilityMode::kClose}}});
+  ASSERT_OK(get_node(0).run_task(
+      get_node(0).get_mount().open_descriptor(file_, DescriptorMode::kReadWrite)));
   ASSERT_OK(write_range(0, 0, 5));
   model_ = "store";
   Filesystem& filesystem = get_node(0).get_mount().get_filesystem();

@@ -41,17 +41,14 @@ class ScratchFileTest : public FilesystemTest {
   size_t scratch_count_ = 0;
 };
 
-// The parameter is `is_writeback`.
-class ScratchFileCostTest : public ScratchFileTest, public testing::WithParamInterface<bool> {
+class ScratchFileCostTest : public ScratchFileTest {
  protected:
   // The log entries of one create and one unlink, each of which is written twice.
   static constexpr size_t kMaxLogSizePerFile = 5 * kKiB;
 };
 
-INSTANTIATE_TEST_SUITE_P(Writeback, ScratchFileCostTest, testing::Bool());
-
-TEST_P(ScratchFileCostTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
-  start_cluster({.mount = {.filesystem = {.is_writeback = GetParam()}}});
+TEST_F(ScratchFileCostTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory) {
+  start_cluster();
   ASSERT_OK(get_node(1).create_directory("/private"));
   const InodeId directory = require_value(get_node(1).open_file("/private"));
   for (size_t index = 0; index < 100; ++index) {
@@ -66,15 +63,13 @@ TEST_P(ScratchFileCostTest, CostsNoLockMessageAndNoDataWriteInAPrivateDirectory)
   }
   cluster_->advance_clock(2s);
   EXPECT_EQ(count_lock_messages(), message_count);
-  // With `writeback`, only heartbeats and the directory's times: less than the data of one file.
-  EXPECT_LT(get_written_size() - written_size,
-            GetParam() ? data_.size() : 500 * kMaxLogSizePerFile);
+  EXPECT_LT(get_written_size() - written_size, 500 * kMaxLogSizePerFile);
 }
 
-TEST_P(ScratchFileCostTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
+TEST_F(ScratchFileCostTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
   constexpr size_t kNodeCount = 8;
   constexpr size_t kFileCount = 800;
-  start_cluster({.node_count = kNodeCount, .mount = {.filesystem = {.is_writeback = GetParam()}}});
+  start_cluster({.node_count = kNodeCount});
   ASSERT_OK(get_node(0).create_directory("/shared"));
   InodeId directory;
   for (size_t index = 0; index < kNodeCount; ++index) {
@@ -91,12 +86,11 @@ TEST_P(ScratchFileCostTest, CostsAtMostFiveLockMessagesInASharedDirectory) {
     use_scratch_file(index % kNodeCount, directory);
   }
   EXPECT_LE(count_lock_messages() - message_count, 5 * kFileCount);
-  EXPECT_LT(get_written_size() - written_size,
-            kFileCount * (GetParam() ? 512 : kMaxLogSizePerFile));
+  EXPECT_LT(get_written_size() - written_size, kFileCount * kMaxLogSizePerFile);
 }
 
-TEST_P(ScratchFileCostTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
-  start_cluster({.mount = {.filesystem = {.is_writeback = GetParam()}}});
+TEST_F(ScratchFileCostTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
+  start_cluster();
   const FreeSpace empty_space = get_free_space(0);
   const InodeId file = require_value(get_node(0).create_file("/scratch"));
   ASSERT_OK(get_node(0).write_data(file, 0, "old"));
@@ -104,7 +98,6 @@ TEST_P(ScratchFileCostTest, UnlinkIsDurableBeforeAWriteStaysInTheCache) {
   ASSERT_OK(get_node(0).unlink_file("/scratch"));
   const uint64_t written_size = get_written_size();
   ASSERT_OK(get_node(0).write_data(file, 0, data_));
-  EXPECT_EQ(probes_.get_count("fs.unlink_committed_for_write"), GetParam() ? 1 : 0);
   EXPECT_LT(get_written_size() - written_size, data_.size());
 
   kill_node(0);

@@ -11,9 +11,7 @@ class SharedDirectoryTest : public SeededFilesystemTest {
  protected:
   // Node 0 masters no lock, so its death invalidates no lock value that it has given back.
   void SetUp() override {
-    start_cluster({.node_count = 4,
-                   .seed = GetParam(),
-                   .mount = {.filesystem = {.is_writeback = is_writeback_}}});
+    start_cluster({.node_count = 4, .seed = GetParam()});
     require_value(get_node(0).stop());
     get_node(0).get_options().mount.master = MasterPreference::kNever;
     require_value(get_node(0).start());
@@ -32,16 +30,9 @@ class SharedDirectoryTest : public SeededFilesystemTest {
 
   FreeSpace empty_space_;
   InodeId directory_;
-  bool is_writeback_ = false;
-};
-
-class WritebackSharedDirectoryTest : public SharedDirectoryTest {
- protected:
-  WritebackSharedDirectoryTest() { is_writeback_ = true; }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedDirectoryTest, testing::Range<uint64_t>(1, 4));
-INSTANTIATE_TEST_SUITE_P(Seeds, WritebackSharedDirectoryTest, testing::Range<uint64_t>(1, 4));
 
 Task<Result<>> create_files(Filesystem& filesystem, InodeId directory,
                             std::vector<std::string> names) {
@@ -153,32 +144,6 @@ TEST_P(SharedDirectoryTest, BucketValueCarriesOneShortName) {
     ASSERT_OK(get_node(3).unlink_file("/shared/" + name));
     EXPECT_THAT(require_value(get_node(1).list_directory("/shared")), IsEmpty());
   }
-}
-
-TEST_P(WritebackSharedDirectoryTest, BucketValueOfAnUncommittedEpochNeverBecomesCurrent) {
-  // Fills the pools of node 0, so that the changes below need no commit.
-  ASSERT_OK(get_node(0).create_directory("/shared/lost"));
-  ASSERT_OK(get_node(0).remove_directory("/shared/lost"));
-  cluster_->advance_clock(2s);
-  // The next commit waits for this slow one.
-  cluster_->get_disk().set_latency(50ms, 0ms);
-  ASSERT_OK(get_node(0).run_task(
-      get_node(0).get_mount().set_attributes(directory_, {.permissions = 0700})));
-  cluster_->advance_clock(1ms);
-  cluster_->get_disk().set_latency(100us, 0ms);
-  const uint64_t commit_count = get_node(0).get_status().filesystem.commit_count;
-  ASSERT_OK(get_node(0).create_directory("/shared/lost"));
-  ASSERT_OK(get_node(0).remove_directory("/shared/lost"));
-  ASSERT_OK(get_node(0).write_file("/shared/scratch", ""));
-  ASSERT_OK(get_node(0).unlink_file("/shared/scratch"));
-  cluster_->advance_clock(5ms);
-  ASSERT_EQ(get_node(0).get_status().filesystem.commit_count, commit_count);
-  kill_node(0);
-
-  // As many changes under the index lock as node 0 has lost.
-  ASSERT_OK(get_node(1).create_directory("/shared/first"));
-  ASSERT_OK(get_node(1).create_directory("/shared/second"));
-  EXPECT_THAT(require_value(get_node(2).list_directory("/shared")), ElementsAre("first", "second"));
 }
 
 TEST_P(SharedDirectoryTest, CommittedChangesOfAKilledWriterAreVisible) {

@@ -174,9 +174,10 @@ TEST_F(SlotTableTest, WakeupsOfAReclaimAreLinearInItsOrphans) {
 
 // The freed blocks merge with ranges all over the table, which is as large as the log.
 TEST_F(SlotTableTest, FreesAFileThatWasWrittenInRandomOrder) {
-  start_cluster({.node_count = 1,
-                 .seed = 0,
-                 .mount = {.filesystem = {.cache_size = 4 * kMiB, .is_writeback = true}}});
+  start_cluster(
+      {.node_count = 1,
+       .seed = 0,
+       .mount = {.filesystem = {.cache_size = 4 * kMiB, .durability = DurabilityMode::kClose}}});
   SimulatedNode& node = get_node(0);
   const FreeSpace empty_space = get_free_space(0);
   std::vector<uint64_t> blocks(120'000);
@@ -186,10 +187,12 @@ TEST_F(SlotTableTest, FreesAFileThatWasWrittenInRandomOrder) {
               blocks[cluster_->get_simulator().get_random().generate_below(index + 1)]);
   }
   const InodeId file = require_value(node.create_file("/file"));
+  ASSERT_OK(node.run_task(node.get_mount().open_descriptor(file, DescriptorMode::kWrite)));
   const std::string data(kBlockSize, 'x');
   for (const uint64_t block : blocks) {
     ASSERT_OK(node.write_data(file, block * kBlockSize, data));
   }
+  node.get_mount().close_descriptors(file);
   node.close_file(file);
   ASSERT_OK(node.unlink_file("/file"));
   EXPECT_TRUE(wait_for_free_space(0, empty_space));

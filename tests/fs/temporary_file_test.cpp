@@ -7,9 +7,7 @@ namespace {
 class TemporaryFileTest : public SeededFilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = 2,
-                   .seed = GetParam(),
-                   .mount = {.filesystem = {.is_writeback = is_writeback_}}});
+    start_cluster({.node_count = 2, .seed = GetParam()});
     empty_space_ = get_free_space(1);
     SimulatedNode& node = get_node(0);
     file_ = require_value(node.run_task(node.get_mount().create_temporary_file(
@@ -33,16 +31,9 @@ class TemporaryFileTest : public SeededFilesystemTest {
   const std::string data_ = generate_data(3 * kMiB, 1);
   InodeId file_;
   FreeSpace empty_space_;
-  bool is_writeback_ = false;
-};
-
-class WritebackTemporaryFileTest : public TemporaryFileTest {
- protected:
-  WritebackTemporaryFileTest() { is_writeback_ = true; }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TemporaryFileTest, testing::Range<uint64_t>(1, 3));
-INSTANTIATE_TEST_SUITE_P(Seeds, WritebackTemporaryFileTest, testing::Range<uint64_t>(1, 3));
 
 TEST_P(TemporaryFileTest, IsFreedOnCloseWithoutWritingItsData) {
   const uint64_t written_size = get_written_size();
@@ -132,8 +123,13 @@ TEST_P(TemporaryFileTest, ReturnedLinkSurvivesACrash) {
   EXPECT_TRUE(has_content(get_node(1).read_file("/file"), data_));
 }
 
-TEST_P(WritebackTemporaryFileTest, CrashBeforeTheLinkCommitsLeavesNothing) {
-  ASSERT_OK(link_as("file"));
+TEST_P(TemporaryFileTest, CrashBeforeTheLinkCommitsLeavesNothing) {
+  cluster_->get_disk().pause_commands(1s);
+  {
+    const PendingCall link(get_node(0), get_node(0).get_mount().link(file_, kRootInode, "file"));
+    cluster_->advance_clock(10ms);
+    ASSERT_FALSE(link.is_finished());
+  }
   crash_and_restart_cluster();
   EXPECT_EQ(get_error_code(get_node(1).read_file("/file")), ENOENT);
   EXPECT_TRUE(wait_for_free_space(1, empty_space_));

@@ -14,7 +14,7 @@ class TreeWalkTest : public FilesystemTest {
   using Visitor = std::function<void(InodeId parent, const DirectoryEntry&)>;
 
   void SetUp() override {
-    start_cluster({.mount = {.filesystem = {.is_writeback = is_writeback_}}});
+    start_cluster();
     for (size_t directory = 0; directory < kDirectoryCount; ++directory) {
       ASSERT_OK(get_node(0).create_directory(fmt::format("/{}", directory)));
       for (size_t file = 0; file < kFilesPerDirectory; ++file) {
@@ -40,26 +40,21 @@ class TreeWalkTest : public FilesystemTest {
         .attributes.id;
   }
 
-  // Returns how many calls of `visit_file` had to wait.
-  size_t walk_tree(const Visitor& visit_file) {
+  // Returns how many calls of `visit_file` took longer than `max_duration`.
+  size_t walk_tree(const Visitor& visit_file, Duration max_duration = {}) {
     size_t stall_count = 0;
     for (const DirectoryEntry& entry : list_entries(kRootInode)) {
       const InodeId directory = look_up_entry(kRootInode, entry);
       for (const DirectoryEntry& file : list_entries(directory)) {
         const Duration start_time = cluster_->get_simulator().get_elapsed_time();
         visit_file(directory, file);
-        stall_count += cluster_->get_simulator().get_elapsed_time() > start_time ? 1 : 0;
+        stall_count +=
+            cluster_->get_simulator().get_elapsed_time() > start_time + max_duration ? 1 : 0;
         cluster_->advance_clock(500us);
       }
     }
     return stall_count;
   }
-  bool is_writeback_ = false;
-};
-
-class WritebackTreeWalkTest : public TreeWalkTest {
- protected:
-  WritebackTreeWalkTest() { is_writeback_ = true; }
 };
 
 TEST_F(TreeWalkTest, StatFindsItsInodesLoadedAndLoadsNoData) {
@@ -77,13 +72,13 @@ TEST_F(TreeWalkTest, ReadFindsItsDataLoaded) {
   EXPECT_LT(stall_count, kDirectoryCount);
 }
 
-TEST_F(WritebackTreeWalkTest, UnlinkFindsItsLocksCached) {
-  const size_t stall_count = walk_tree([&](InodeId parent, const DirectoryEntry& file) {
+TEST_F(TreeWalkTest, UnlinkWaitsOnlyForItsCommit) {
+  const auto unlink_file = [&](InodeId parent, const DirectoryEntry& file) {
     const InodeId id = look_up_entry(parent, file);
     EXPECT_OK(get_node(1).run_task(get_mount().unlink(parent, file.name)));
     get_node(1).close_file(id);
-  });
-  EXPECT_LT(stall_count, kFileCount / 10);
+  };
+  EXPECT_LT(walk_tree(unlink_file, 3 * kDiskLatency / 2), kFileCount / 10);
 }
 
 TEST_F(TreeWalkTest, PrefetchForARemovalLeavesAFileOpenableOnOtherNodes) {

@@ -10,9 +10,7 @@ namespace {
 class XattrTest : public FilesystemTest {
  protected:
   void create_file(bool has_acls = true) {
-    start_cluster({.node_count = 2,
-                   .mount = {.filesystem = {.is_writeback = is_writeback_}},
-                   .has_acls = has_acls});
+    start_cluster({.node_count = 2, .has_acls = has_acls});
     empty_space_ = get_free_space(0);
     file_ = require_value(get_node(0).create_file("/file"));
     require_value(get_node(1).open_file("/file"));
@@ -44,12 +42,6 @@ class XattrTest : public FilesystemTest {
   const std::string default_acl_{kDefaultAclXattr};
   InodeId file_;
   FreeSpace empty_space_;
-  bool is_writeback_ = false;
-};
-
-class WritebackXattrTest : public XattrTest {
- protected:
-  WritebackXattrTest() { is_writeback_ = true; }
 };
 
 TEST_F(XattrTest, ChangesAreCoherentAndConditional) {
@@ -66,14 +58,13 @@ TEST_F(XattrTest, ChangesAreCoherentAndConditional) {
   EXPECT_GT(require_value(get_node(1).get_attributes(file_)).change_time, change_time);
 }
 
-TEST_F(WritebackXattrTest, FillsOneBlockThatIsFreedWithTheFile) {
+TEST_F(XattrTest, FillsOneBlockThatIsFreedWithTheFile) {
   create_file();
   const std::string value = generate_data(4055, 1);
   ASSERT_OK(change_xattr(file_, {"user.a", value}));
   EXPECT_EQ(get_error_code(change_xattr(file_, {"user.a", value + "x"})), ENOSPC);
   EXPECT_EQ(get_error_code(change_xattr(file_, {"user.b", ""})), ENOSPC);
   EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - 1);
-  ASSERT_OK(change_xattr(file_, {"user.a", "uncommitted"}));
   crash_and_restart_cluster();
   EXPECT_EQ(read_xattrs("/file"), (Xattrs{{"user.a", value}}));
   ASSERT_OK(get_node(0).unlink_file("/file"));

@@ -49,11 +49,11 @@ struct Configuration {
   [[nodiscard]] std::string to_string() const {
     return fmt::format(
         "{} nodes with {} clients each, sectors of {} bytes, {} MiB of cache, {} cached locks, "
-        "nearly full: {}, writeback: {}, mirror scope: {}, orphans per batch: {}, "
+        "nearly full: {}, durability: {}, mirror scope: {}, orphans per batch: {}, "
         "live upgrades: {}, kernel cache: {}, inverted hints: {}%",
         cluster.node_count, clients_per_node, cluster.disk.sector_size,
         cluster.mount.filesystem.cache_size / kMiB, cluster.locks.max_cached_lock_count,
-        is_nearly_full, cluster.mount.filesystem.is_writeback,
+        is_nearly_full, format_durability(cluster.mount.filesystem.durability),
         static_cast<int>(cluster.mount.mirror), orphan_batch_size, has_upgrades,
         cluster.frontend.has_kernel_cache, cluster.mount.filesystem.hint_inversion_percent);
   }
@@ -76,8 +76,10 @@ Configuration choose_configuration(uint64_t seed) {
   if (choose_one_in(3)) {
     cluster.locks.max_cached_lock_count = 32;
   }
-  // The models do not describe what a crash may lose under writeback.
-  cluster.mount.filesystem.is_writeback = !configuration.has_faults && choose_one_in(2);
+  // DeferredWriteFaultTest has the model of what a crash may lose.
+  if (!configuration.has_faults && choose_one_in(2)) {
+    cluster.mount.filesystem.durability = DurabilityMode::kClose;
+  }
   if (choose_one_in(4)) {
     cluster.mount.mirror = MirrorScope::kAllShards;
   } else if (seed % 7 == 0) {
@@ -97,7 +99,7 @@ Configuration choose_configuration(uint64_t seed) {
   if (seed % 32 == 1) {
     configuration.kills_replayer = configuration.has_faults = true;
     cluster.node_count = 3 + random.generate_below(3);
-    cluster.mount.filesystem.is_writeback = false;
+    cluster.mount.filesystem.durability = DurabilityMode::kWrite;
   } else if (seed % 16 == 5) {
     cluster.node_count = 6 + random.generate_below(7);
     cluster.disk.size = 4 * kGiB;  // For 32 slots.

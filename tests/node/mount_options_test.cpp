@@ -11,7 +11,7 @@ TEST(MountOptionsTest, HasSafeDefaults) {
   const Result<MountOptions> options = parse_mount_options("");
   ASSERT_OK(options);
   EXPECT_FALSE(options->listen_address);
-  EXPECT_FALSE(options->filesystem.is_writeback);
+  EXPECT_EQ(options->filesystem.durability, DurabilityMode::kWrite);
   EXPECT_FALSE(options->allows_other_users);
   EXPECT_EQ(options->mount_flags, 0);
 }
@@ -19,11 +19,12 @@ TEST(MountOptionsTest, HasSafeDefaults) {
 TEST(MountOptionsTest, ParsesEveryOption) {
   const Result<MountOptions> options = parse_mount_options(
       "listen=127.0.0.1:7000,cache_size=64M,writeback,hard,max_protocol=1.2,master=never,"
-      "name=render-7,network_delay=100us,allow_other,ro,noexec");
+      "name=render-7,network_delay=100us,allow_other,ro,noexec,durability=close");
   ASSERT_OK(options);
   EXPECT_EQ(options->listen_address, (Address{"127.0.0.1", 7000}));
   EXPECT_EQ(options->filesystem.cache_size, 64 * kMiB);
-  EXPECT_TRUE(options->filesystem.is_writeback);
+  EXPECT_TRUE(options->is_writeback);
+  EXPECT_EQ(options->filesystem.durability, DurabilityMode::kClose);
   EXPECT_TRUE(options->is_hard);
   EXPECT_EQ(options->max_protocol, (ProtocolVersion{1, 2}));
   EXPECT_EQ(options->master, MasterPreference::kNever);
@@ -46,7 +47,7 @@ TEST(MountOptionsTest, NamesInvalidOption) {
   for (const std::string option :
        {"fast", "speed=1", "cache_size", "cache_size=", "cache_size=1X", "cache_size=4K", "hard=1",
         "listen=localhost", "listen=0.0.0.0:1", "max_protocol=1", "master=always", "mirror=none",
-        "name=", "network_delay=5", "network_delay=2s"}) {
+        "name=", "network_delay=5", "network_delay=2s", "durability", "durability=never"}) {
     const Result<MountOptions> options = parse_mount_options("rw," + option);
     ASSERT_EQ(get_error_code(options), EINVAL) << option;
     EXPECT_THAT(options.error().message, testing::HasSubstr("'" + option + "'"));

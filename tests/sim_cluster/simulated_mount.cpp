@@ -236,6 +236,7 @@ void SimulatedMount::detach_filesystem(const std::vector<InodeId>& lost_files) {
     kernel_cache_->clear();
   }
   for (const InodeId id : lost_files) {
+    lost_files_.insert(id);
     if (const auto reference = references_.find(id); reference != references_.end()) {
       count_probe("mount.file_lost");
       reference->second.error_code = EIO;
@@ -640,6 +641,24 @@ Task<Result<>> SimulatedMount::open_descriptor(InodeId id, DescriptorMode mode) 
   });
 }
 
+Task<Result<>> SimulatedMount::flush_descriptor(InodeId id) {
+  return forward_call<void>({.inodes = {id}}, [id](Filesystem& filesystem) {
+    return filesystem.prepare_close(id) ? filesystem.finish_close(id) : Result<>();
+  });
+}
+
+uint32_t SimulatedMount::get_deferral_tag() {
+  if (!deferral_tag_) {
+    deferral_tag_ = 1 + random_.generate_below(UINT32_MAX);
+  }
+  return *deferral_tag_;
+}
+
+Task<Result<>> SimulatedMount::accept_lost_data(InodeId id) {
+  return forward_call<void>(
+      {.inodes = {id}}, [id](Filesystem& filesystem) { return filesystem.accept_lost_data(id); });
+}
+
 Task<Result<uint64_t>> SimulatedMount::seek(InodeId id, uint64_t offset, SeekTarget target) {
   return forward_call<uint64_t>({.inodes = {id}}, [id, offset, target](Filesystem& filesystem) {
     return filesystem.seek(id, offset, target);
@@ -654,7 +673,6 @@ Task<Result<>> SimulatedMount::change_range(InodeId id, RangeChange change) {
 }
 
 Task<Result<>> SimulatedMount::synchronize(InodeId id) {
-  // Is not repeated, because this mount does not record the changes that `writeback` has lost.
   return forward_call<void>({.inodes = {id}, .change = {{.inodes = {id}}}},
                             [id](Filesystem& filesystem) { return filesystem.synchronize(id); });
 }

@@ -75,6 +75,8 @@ class SimulatedMount : public MountFrontend,
 
   // The caller references the file for as long as it has a descriptor.
   Task<Result<>> open_descriptor(InodeId id, DescriptorMode mode);
+  // As the FLUSH of a close().
+  Task<Result<>> flush_descriptor(InodeId id);
   void close_descriptors(InodeId id) { open_files_.close_descriptors(filesystem_, id); }
   // See OpenFileModel. Requires is_attached().
   void record_own_change(InodeId id, uint64_t size) {
@@ -118,6 +120,11 @@ class SimulatedMount : public MountFrontend,
     co_return;
   }
 
+  uint32_t get_deferral_tag() override;
+  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const override {
+    return tag == deferral_tag_ && !lost_files_.contains(id);
+  }
+
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
     return is_serving_ ? filesystem_->get_entries_stable_time(directory) : std::nullopt;
@@ -154,6 +161,7 @@ class SimulatedMount : public MountFrontend,
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options) override;
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override;
   Task<Result<>> change_range(InodeId id, RangeChange change) override;
+  Task<Result<>> accept_lost_data(InodeId id) override;
   Task<Result<>> synchronize(InodeId id) override;
   Task<Result<SpaceUsage>> get_space_usage() override;
 
@@ -218,6 +226,8 @@ class SimulatedMount : public MountFrontend,
   uint64_t detach_count_ = 0;
   uint64_t reply_detach_count_ = 0;
   std::map<InodeId, Reference> references_;
+  std::optional<uint32_t> deferral_tag_;
+  std::set<InodeId> lost_files_;
   KernelCacheCalls kernel_cache_calls_;
   std::optional<KernelCacheModel> kernel_cache_;
   OpenFileModel open_files_{loop_};

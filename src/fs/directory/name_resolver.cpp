@@ -82,24 +82,6 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
   co_return co_await resolve_locked_entry(std::move(locked));
 }
 
-Task<Result<>> NameResolver::check_name(InodeId id, InodeId parent, std::string_view name) {
-  const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-  const bool is_due = inode && inode->name_state == NameState::kCheckRequested && !name.empty();
-  return is_due ? update_name_state(id, parent, name) : Result<>();
-}
-
-Task<Result<>> NameResolver::update_name_state(InodeId id, InodeId parent, std::string_view name) {
-  // The result counts only for an inode that stays cached from before the lookup.
-  const std::weak_ptr<Inode> cached = inodes_.find(id.number);
-  const Result<LockedEntry> locked = co_await lock_entry(
-      parent, name, hash_name(name, volume_.superblock), /*accepts_pending_name=*/true);
-  if (const std::shared_ptr<Inode> inode = cached.lock()) {
-    inode->name_state =
-        locked && copy_entry(*locked).id == id ? NameState::kCurrent : NameState::kOutdated;
-  }
-  co_return {};
-}
-
 // Fails with ESTALE if the inode has lost its last link.
 Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEntry found) {
   prefetcher_.record_lookup(parent.number, {found.id, S_ISDIR(found.file_type)});

@@ -29,8 +29,6 @@ class NameResolver {
                WalkPrefetcher& prefetcher, PendingNames& pending_names);
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name);
-  // Decides the NameState of `id`, if a check of it was requested.
-  Task<Result<>> check_name(InodeId id, InodeId parent, std::string_view name);
   // Completes a lookup of the existing name `locked`, however often other calls replace that name.
   Task<Result<Entry>> resolve_locked_entry(LockedEntry locked);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
@@ -50,7 +48,6 @@ class NameResolver {
 
   Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash,
                                        bool accepts_pending_name);
-  Task<Result<>> update_name_state(InodeId id, InodeId parent, std::string_view name);
   FoundEntry copy_entry(const LockedEntry& locked);
   Task<Result<Entry>> resolve_unlocked_entry(InodeId parent, FoundEntry found);
 

@@ -103,15 +103,12 @@ void PendingNames::add(PendingName name) {
   creation_credit_ = kCreationCredit;
 }
 
-Task<Result<>> PendingNames::complete_change(InodeId parent, InodeId id, bool is_removal) {
+Task<Result<>> PendingNames::commit_change(InodeId parent, bool is_removal) {
   const TimePoint now = volume_.get_loop().get_time();
   TimePoint& removal_time = removal_times_.at(mix_bits(parent.number) % removal_times_.size());
   const bool is_busy = now < removal_time + kBusyDuration;
   removal_time = is_removal ? now : removal_time;
-  if (!is_busy && !volume_.is_writeback) {
-    return volume_.log.commit_shared();
-  }
-  return is_removal ? volume_.complete_change({parent, id}) : volume_.complete_change({parent});
+  return is_busy ? volume_.log.commit() : volume_.log.commit_shared();
 }
 
 void PendingNames::remove_name(NameKey key) {

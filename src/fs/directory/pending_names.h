@@ -32,9 +32,9 @@ class PendingNames : private LockHooks {
   void add(PendingName name);
   // Requires the kInode lock of the file in EX, which also outdates the lock value.
   void remove(InodeId parent, uint64_t hash) { remove_name(make_name_key(parent, hash)); }
-  // Volume::complete_change() for add() or remove(). It may wait to share its commit, unless other
-  // calls probably wait for the kernel's lock on `parent`.
-  Task<Result<>> complete_change(InodeId parent, InodeId id, bool is_removal);
+  // Commits an add() or remove(). It may wait to share its commit, unless other calls probably wait
+  // for the kernel's lock on `parent`.
+  Task<Result<>> commit_change(InodeId parent, bool is_removal);
   // Starts to move a name to its bucket, if it is pending.
   void start_insertion(InodeId parent, uint64_t hash);
 

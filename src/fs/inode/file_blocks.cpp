@@ -116,6 +116,7 @@ void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
 bool FileData::can_cache_data(const Inode& inode, uint64_t size) {
   return inode.data.can_add_dirty(size) && !space_.get_blocks().has_fragmented_reservations() &&
          !space_.is_short_of_space() && !inode.has_pending_commit() &&
+         !inode.may_have_durable_intent() &&
          journal_.can_add(inode.journaled_blocks, size / kBlockSize);
 }
 
@@ -123,10 +124,10 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
                                    const WriteOptions& options) {
   const InodeFields& fields = inode->get_fields();
   const uint64_t size = round_up(data.size(), kBlockSize);
-  const bool is_only_in_cache = is_private(*inode) && !inode->has_durable_link &&
-                                S_ISREG(fields.mode) && fields.block_count == 0 &&
-                                !fields.has_extents_past_end && !fields.has_unfinished_hole() &&
-                                !inode->hole_reservation && inode->xattrs.is_empty();
+  const bool is_only_in_cache = is_private(*inode) && S_ISREG(fields.mode) &&
+                                fields.block_count == 0 && !fields.has_extents_past_end &&
+                                !fields.has_unfinished_hole() && !inode->hole_reservation &&
+                                inode->xattrs.is_empty();
   if (!is_only_in_cache || offset != fields.size || offset % kBlockSize != 0 || options.is_store ||
       size == 0 || size > Filesystem::kMaxTransferSize || offset > kMaxFileSize - size ||
       !can_cache_data(*inode, size) || inode.guard.get_watchers()) {
@@ -166,11 +167,6 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
   bool stays_in_cache =
       overwrite != nullptr && is_private(inode) && can_cache_data(inode, data.size());
-  if (is_private(inode) && inode.has_durable_link) {
-    count_probe("fs.unlink_committed_for_write");
-    CO_TRY(co_await volume_.log.commit());
-    inode.has_durable_link = false;
-  }
   if (!stays_in_cache && data.size() >= kMinBulkWriteSize) {
     CO_TRY(co_await volume_.log.wait_for_bulk_capacity());
   }
@@ -404,11 +400,17 @@ void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
 }
 
 // Writing unwritten blocks in place is atomic, because they read as zeros until the commit. The
-// other blocks come from `reservation`. Returns the extents whose blocks it has replaced.
+// blocks that the running transaction has staged are reused too, so that small deferred writes
+// do not fragment their file. The other blocks come from `reservation`. Returns the extents whose
+// blocks it has replaced.
 Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                        Reservation& reservation, StagingOptions options) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
-  const BlockNumber goal = choose_goal(inode, first_block);
+  const auto is_written_in_place = [&](const Extent& part) {
+    return part.is_unwritten ? !options.replaces_unwritten
+                             : volume_.log.has_staged_blocks(part.value, part.length);
+  };
+  BlockNumber goal = choose_goal(inode, first_block);
   Extents extents;
   uint64_t block = first_block;
   const auto add_blocks = [&](BlockRange range) {
@@ -417,13 +419,13 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
         range.first, slice_blocks(data, block - first_block, range.count),
         volume_.has_format_2() && !options.omits_checksums);
     block += range.count;
+    goal = range.first + range.count;
   };
   const auto allocate_until = [&](uint64_t end) {
     std::ranges::for_each(space_.get_blocks().allocate(reservation, end - block, goal), add_blocks);
   };
   for (const Extent& extent : inode.extents.find(first_block, end_block)) {
-    if (extent.is_unwritten && !options.replaces_unwritten) {
-      const Extent part = extent.clip_to(first_block, end_block);
+    if (const Extent part = extent.clip_to(first_block, end_block); is_written_in_place(part)) {
       allocate_until(part.key);
       add_blocks({part.value, part.length});
     }
@@ -431,9 +433,7 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
   allocate_until(end_block);
 
   Extents replaced = replace_extents(inode, first_block, end_block, extents);
-  if (!options.replaces_unwritten) {
-    replaced.erase(std::ranges::remove_if(replaced, &Extent::is_unwritten).begin(), replaced.end());
-  }
+  replaced.erase(std::ranges::remove_if(replaced, is_written_in_place).begin(), replaced.end());
   inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
   update_dirty_reservation(inode);
   return replaced;

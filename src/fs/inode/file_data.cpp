@@ -73,6 +73,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
     predictor_.handle_downconversion(*inode, target_mode);
     CO_TRY(co_await write_back(*inode));
     CO_TRY(co_await clear_write_intent(inode));
+    CO_TRY(co_await deferred_writes_.prepare_downconversion(*inode));
     inode->serialize_if_dirty();
     inode->was_written_under_grant = false;
     if (target_mode == LockMode::kNull) {
@@ -144,17 +145,6 @@ bool FileData::is_private(const Inode& inode) const {
   return inode.get_fields().link_count == 0 && references_.is_only_holder(inode.get_id());
 }
 
-bool FileData::requires_commit(Inode& inode, InodeId directory) {
-  if (!volume_.is_writeback && !writeback_directories_.contains_file(inode, directory)) {
-    return true;
-  }
-  inode.deferred_sequence = volume_.log.get_running_sequence();
-  if (volume_.is_writeback && !is_private(inode)) {
-    volume_.record_deferred_change();
-  }
-  return false;
-}
-
 Task<Result<BufferList>> FileData::read(InodeId id, uint64_t offset, size_t size) {
   return remote_reader_->should_forward(id) ? read_remotely(id, offset, size)
                                             : lock_and_read(id, offset, size);
@@ -189,6 +179,7 @@ Task<Result<BufferList>> FileData::read_locked(LockedInode inode, uint64_t offse
   if (!inode->first_read_time) {
     inode->first_read_time = volume_.get_loop().get_time();
   }
+  TRY(inode->check_readable(offset + size));
   const uint64_t file_size = inode->get_fields().size;
   if (offset >= file_size || size == 0) {
     return BufferList();
@@ -337,11 +328,13 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
   }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   const bool is_shared_store = options.is_store && !is_private(*inode);
-  const bool is_journaled =
-      inode->journaled_blocks.contains((options.is_append ? old_size : offset) / kBlockSize);
-  if (!has_changed || (!size_change && !is_shared_store &&
-                       (is_journaled || !requires_commit(*inode, options.directory)) &&
-                       !cache_.is_over_capacity())) {
+  offset = options.is_append ? old_size : offset;
+  const bool may_return_early =
+      has_changed && (inode->journaled_blocks.contains(offset / kBlockSize) ||
+                      (!options.is_store && deferred_writes_.try_defer_data(
+                                                inode, {offset, old_size, /*is_write=*/true})));
+  if (!has_changed ||
+      (may_return_early && !size_change && !is_shared_store && !cache_.is_over_capacity())) {
     co_return {};
   }
   const WatcherList watchers = inode.guard.get_watchers();
@@ -359,7 +352,7 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
   }
   CO_TRY(co_await commit_write(*inode));
   if (can_push && (expects_reader || is_update) && inodes_.find(id.number) == inode.inode) {
-    pusher.push_data(*inode, options.is_append ? old_size : offset, data.size(), *watchers,
+    pusher.push_data(*inode, offset, data.size(), *watchers,
                      /*requests_lock=*/expects_reader);
   }
   if (size_change) {
@@ -498,6 +491,7 @@ Task<Result<>> FileData::synchronize(InodeId id) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     CO_TRY(co_await write_back(*inode));
   }
+  CO_TRY(co_await deferred_writes_.commit_file(id));
   co_return co_await volume_.log.commit_with_proof();
 }
 
@@ -547,7 +541,8 @@ Task<Result<InPlaceOverwrite>> FileData::resize(Inode& inode, uint64_t size) {
   if (std::exchange(fields.size, size) != size) {
     inode.raise_data_version();
   }
-  if (size == 0 && (fields.data_loss != DataLoss::kNone || inode.has_abandoned_write_intent())) {
+  if (size <= inode.get_lost_offset().value_or(0) &&
+      (fields.data_loss != DataLoss::kNone || inode.has_unreported_loss())) {
     inode.set_data_loss(DataLoss::kTruncated);
   }
   discard_cached_data(inode, to_block_count(size));

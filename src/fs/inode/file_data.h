@@ -4,9 +4,9 @@
 
 #include "dlm/lock_pin.h"
 #include "fs/inode/block_layout.h"
+#include "fs/inode/deferred_writes.h"
 #include "fs/inode/reference_table.h"
 #include "fs/inode/remote_reader.h"
-#include "fs/inode/writeback_directories.h"
 #include "fs/open_files/open_files.h"
 #include "fs/policy/lock_predictor.h"
 #include "fs/policy/read_ahead.h"
@@ -76,6 +76,7 @@ class FileData : private LockHooks {
 
   // Makes the results of stage_write() durable.
   Task<Result<>> commit_write(Inode& inode);
+  DeferredWrites& get_deferred_writes() { return deferred_writes_; }
   WriteContention& get_contention() { return contention_; }
   OpenFiles& get_open_files() { return open_files_; }
   SizeExchange& get_sizes() { return open_files_.get_sizes(); }
@@ -104,9 +105,6 @@ class FileData : private LockHooks {
   Task<Result<>> remove_all_data(Inode& inode);
   // Writes the content of a new, empty inode. `reservation` covers its blocks.
   void write_initial_data(Inode& inode, ByteSpan data, Reservation& reservation);
-  // Applies the commit policy to a change of the data: returns true if the caller must commit it,
-  // and otherwise records that it is deferred. `directory` is as in WriteOptions.
-  bool requires_commit(Inode& inode, InodeId directory = {});
 
   // Returns when the kernel has no attributes of `id`, and no name that its lock backs.
   Task<> revoke_kernel_metadata(InodeId id);
@@ -210,7 +208,7 @@ class FileData : private LockHooks {
   ScratchJournal journal_;
   ReadAhead read_ahead_;
   WriteContention contention_{volume_.get_loop()};
-  WritebackDirectories writeback_directories_{volume_, inodes_};
+  DeferredWrites deferred_writes_{volume_, inodes_, std::bind_front(&FileData::is_pinned, this)};
   TaskScope tasks_{volume_.get_loop()};
 };
 

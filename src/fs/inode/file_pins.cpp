@@ -10,6 +10,10 @@ namespace rollfs {
 Task<Result<>> FileData::pin_file(InodeId id) {
   if (!pins_.contains(id) || shared_pins_.contains(id)) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+    if (inode->deferral.has_intent) {
+      CO_TRY(co_await volume_.log.wait_for_capacity());
+      inode->end_deferral();
+    }
     pins_.try_emplace(id, inode.guard);
     shared_pins_.erase(id);
   }

@@ -76,6 +76,7 @@ Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget ta
     inode = {};
     inode = CO_TRY(co_await lock_with_exact_extents(id));
   }
+  CO_TRY(inode->check_readable(kMaxFileSize));  // Lost data must not pass for a hole.
   const uint64_t size = inode->get_fields().size;
   if (offset >= size) {
     co_return make_error(ENXIO);
@@ -126,7 +127,8 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
 
   co_await try_finish_truncation(*inode, std::move(overwrite));
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
-  if (size_change || requires_commit(*inode) || cache_.is_over_capacity()) {
+  if (!deferred_writes_.try_defer_data(inode, {change.offset, old_size}) || size_change ||
+      cache_.is_over_capacity()) {
     inode->record_pending_commit();
     inode = {};
     CO_TRY(co_await volume_.log.commit());

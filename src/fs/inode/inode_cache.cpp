@@ -54,6 +54,28 @@ void Inode::set_data_loss(DataLoss state) {
   if (has_abandoned_write_intent()) {
     fields_.write_intent = 0;
   }
+  if (state != DataLoss::kUnreported && get_lost_offset()) {
+    fields_.first_deferred_offset.reset();
+  }
+}
+
+Result<> Inode::check_readable(uint64_t end_offset) const {
+  if (const std::optional<uint64_t> offset = get_lost_offset(); offset && end_offset > *offset) {
+    return make_error(EIO,
+                      "inode {} may have lost the data from offset {} in the failure of a node; "
+                      "write it again, or accept its content with `sync FILE`",
+                      number_, *offset);
+  }
+  return {};
+}
+
+void Inode::end_deferral() {
+  if (std::exchange(deferral.has_intent, false)) {
+    volume_.log.mark_dirty(*this);
+    fields_.write_intent = 0;
+    fields_.first_deferred_offset.reset();
+    deferral.intent_mark = volume_.log.get_commit_mark();
+  }
 }
 
 void Inode::raise_data_version() {
@@ -73,7 +95,6 @@ void Inode::update_charge() {
 void Inode::serialize() {
   fields_.has_format_2 |= volume_.has_format_2();
   update_charge();
-  has_durable_link = has_durable_link || fields_.link_count > 0;
   const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/fields_.has_format_2);
   fields_.xattr_block = pointer.block;
   fields_.xattr_checksum = pointer.checksum;
@@ -205,7 +226,6 @@ Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, Se
   if (!inode) {
     inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                     std::move(sector), std::move(record));
-    inode->has_durable_link = inode->get_fields().link_count > 0;
   }
   return inode;
 }
@@ -298,12 +318,8 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                        claim.consume(), InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
-  inode->name_state = NameState::kCurrent;
   volume_.log.mark_dirty(*inode);
   inode->update_charge();
-  if (S_ISREG(fields.mode) && fields.link_count > 0) {
-    volume_.log.expect_cancellation();
-  }
   inodes_[number] = inode;
   return inode;
 }
@@ -324,13 +340,13 @@ std::shared_ptr<Inode> InodeCache::find(RecordNumber number) const {
 }
 
 bool InodeCache::has_unwritten_data(const Inode& inode) const {
-  return inode.deferred_sequence > volume_.log.get_durable_sequence();
+  return !volume_.log.is_durable(inode.deferral.change_mark);
 }
 
 std::vector<std::shared_ptr<Inode>> InodeCache::list_inodes_with_unwritten_data() const {
   std::vector<std::shared_ptr<Inode>> inodes;
   for (const auto& [number, inode] : inodes_) {
-    if (has_unwritten_data(*inode) || !inode->journaled_blocks.empty()) {
+    if (inode->may_have_durable_intent() || !inode->journaled_blocks.empty()) {
       inodes.push_back(inode);
     }
   }

@@ -16,10 +16,6 @@
 
 namespace rollfs {
 
-// Whether the name under which this node knows a file still exists. A rename by another node takes
-// the inode lock, which drops this state with the cached inode.
-enum class NameState : uint8_t { kUnknown, kCheckRequested, kCurrent, kOutdated };
-
 // Stands for a file whose inode is damaged, so that the kernel can look its name up and unlink it.
 // No record has number 0. It needs no reference, and every call on it fails with kErrorCorrupt.
 inline InodeId make_placeholder_id(RecordNumber number) {
@@ -41,6 +37,15 @@ enum class HandoffState : uint8_t {
   kOpened,         // and has then opened it.
   kReleaseAtOpen,  // As kLookedUp, but the open gives up the lock.
   kUpdated,        // This node has read it, and has then written it once.
+};
+
+// See DeferredWrites.
+struct DeferralState {
+  bool has_intent = false;  // InodeFields::first_deferred_offset is that of this incarnation.
+  // The data below it may precede a close or an fsync. The first change after those sets it.
+  std::optional<uint64_t> protected_size;
+  WriteAheadLog::CommitMark intent_mark;  // Of the last change or removal of the intent.
+  WriteAheadLog::CommitMark change_mark;  // Of the last deferred change.
 };
 
 class HoleReservation;
@@ -74,13 +79,31 @@ class Inode : public Serializable {
   Task<Result<>> wait_for_pending_commit() { return volume_.log.wait_for_commit(pending_commit_); }
   // True if a node has failed while it may have had uncommitted data of the file.
   [[nodiscard]] bool has_abandoned_write_intent() const {
-    return fields_.write_intent != 0 && !own_write_intent;
+    return fields_.write_intent != 0 && !own_write_intent && !deferral.has_intent;
   }
+  // Returns the offset from which a failed node may have lost deferred data.
+  [[nodiscard]] std::optional<uint64_t> get_lost_offset() const {
+    return deferral.has_intent ? std::nullopt : fields_.first_deferred_offset;
+  }
+  // Fails with EIO if `end_offset` exceeds get_lost_offset().
+  [[nodiscard]] Result<> check_readable(uint64_t end_offset) const;
   [[nodiscard]] bool has_unreported_loss() const {
-    return fields_.data_loss == DataLoss::kUnreported || has_abandoned_write_intent();
+    return fields_.data_loss == DataLoss::kUnreported || has_abandoned_write_intent() ||
+           get_lost_offset();
   }
-  // Also replaces an abandoned write intent.
+  // Also replaces an abandoned write intent. Any state but kUnreported ends get_lost_offset().
   void set_data_loss(DataLoss state);
+  // Removes the intent of deferred writes, if this node has one. Requires capacity in the log.
+  void end_deferral();
+  // The same for a file that gets a new name. No later intent covers its present data.
+  void protect_data() {
+    end_deferral();
+    deferral.protected_size.reset();
+  }
+  // True if a crash could leave such an intent.
+  [[nodiscard]] bool may_have_durable_intent() const {
+    return deferral.has_intent || !volume_.log.is_durable(deferral.intent_mark);
+  }
   // Call it with each change of the data or the size.
   void raise_data_version();
   // Passes a change of the owners or of the blocks, also the reserved ones, to the quota ledger.
@@ -101,10 +124,7 @@ class Inode : public Serializable {
   // The last transaction that made written blocks unwritten. Until it has settled, a replay can
   // need their content.
   uint64_t zeroing_sequence = 0;
-  // A crash could leave the file with a link, because the log or the disk shows one.
-  bool has_durable_link = false;
-  // The last transaction with a write or a truncation that returned before it was durable.
-  uint64_t deferred_sequence = 0;
+  DeferralState deferral;
   bool was_written_under_grant = false;  // Since this node last obtained the lock in EX.
   TimePoint last_write_time = TimePoint::min();
   std::optional<SlotIndex> forwarding_slot;  // The sender of the last write, if it was forwarded.
@@ -112,8 +132,7 @@ class Inode : public Serializable {
   TimePoint handoff_time;
   std::optional<TimePoint> first_read_time;
   bool is_read_modify_write = false;  // A write has closely followed the first read.
-  NameState name_state = NameState::kUnknown;
-  bool was_appended = false;  // By the last write.
+  bool was_appended = false;          // By the last write.
 
  private:
   friend class InodeCache;
@@ -172,9 +191,9 @@ class InodeCache {
   [[nodiscard]] bool contains(RecordNumber number) const { return inodes_.contains(number); }
   // Call it when this node gives up the kInode lock.
   void evict(RecordNumber number);
-  // True if a change of the data has returned, and is neither durable nor in the ScratchJournal.
+  // True if a change has returned, and is neither durable nor in the ScratchJournal.
   [[nodiscard]] bool has_unwritten_data(const Inode& inode) const;
-  // Also lists those with data in the ScratchJournal.
+  // Also lists those with data in the ScratchJournal, or with Inode::may_have_durable_intent().
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes_with_unwritten_data() const;
   [[nodiscard]] size_t get_count() const { return inodes_.size(); }
   [[nodiscard]] ExtentNodeCache& get_node_cache() { return node_cache_; }

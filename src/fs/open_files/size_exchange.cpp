@@ -48,7 +48,7 @@ Task<> SizeExchange::publish_change(SizeChange change) {
   }
 }
 
-// A crash must not undo a size that another kernel has, so `writeback` does not defer this commit.
+// A crash must not undo a size that another kernel has, so this commit is never deferred.
 Task<Result<>> SizeExchange::commit_change(LockedInode inode, std::optional<SizeChange> change) {
   if (change) {
     CO_TRY(co_await volume_.log.commit());

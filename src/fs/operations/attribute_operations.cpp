@@ -229,20 +229,18 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
     index.modification_time = fields.modification_time;
     index.change_time = std::max(index.change_time, now);
   }
-  if (fields.link_count > 0) {
-    volume_.log.start_commit();
-  }
 
+  DeferredWrites& deferred_writes = files_.get_deferred_writes();
+  bool is_deferred = true;
   if (changes.size) {
     co_await files_.try_finish_truncation(inode, std::move(overwrite));
-    if (files_.requires_commit(inode)) {
-      CO_TRY(co_await volume_.log.commit());
-    }
+    is_deferred =
+        deferred_writes.try_defer_data(file.inode, {std::min(*changes.size, old_size), old_size});
   }
-  if (!changes.size || volume_.is_writeback) {
-    CO_TRY(co_await volume_.complete_change({id}));
+  if (is_deferred && (!changes.size || changes_rules)) {
+    is_deferred = deferred_writes.try_defer_attributes(file.inode);
   }
-  if (inode.has_pending_commit()) {
+  if (!is_deferred || inode.has_pending_commit()) {
     CO_TRY(co_await volume_.log.commit());
   }
   const Attributes attributes = report_attributes(file);

@@ -1,5 +1,6 @@
 #include "fs/operations/data_loss_operations.h"
 
+#include "base/probe.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -9,7 +10,33 @@ Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mo
   CO_TRY(co_await volume_.log.wait_for_capacity());
   if (inode->has_abandoned_write_intent() && inode->get_fields().write_intent == mount_tag) {
     inode->modify_fields().write_intent = 0;
+    if (inode->get_fields().data_loss != DataLoss::kUnreported) {  // Else it precedes the intent.
+      inode->modify_fields().first_deferred_offset.reset();
+    }
     CO_TRY(co_await volume_.log.commit());
+  }
+  co_return {};
+}
+
+Task<Result<>> DataLossOperations::withdraw_deferral(InodeId id, const InodeFields& fields) {
+  if (!fields.first_deferred_offset ||
+      !volume_.kernel_cache.can_withdraw_intent(id, fields.write_intent)) {
+    return Result<>();
+  }
+  count_probe("fs.deferral_withdrawn");
+  return withdraw_write_intent(id, fields.write_intent);
+}
+
+Task<Result<std::optional<uint64_t>>> DataLossOperations::read_lost_offset(InodeId id) {
+  return and_then(inodes_.lock(id, LockMode::kProtectedRead),
+                  [](LockedInode inode) { return inode->get_lost_offset(); });
+}
+
+Task<Result<>> DataLossOperations::accept_lost_data(InodeId id) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  refused_files_.erase(id);
+  if (inode->get_lost_offset()) {
+    CO_TRY(co_await commit_state(*inode, DataLoss::kReported));
   }
   co_return {};
 }
@@ -75,7 +102,7 @@ Task<Result<>> DataLossOperations::report_data_loss(InodeId id) {
 Task<Result<bool>> DataLossOperations::clear_data_loss(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   refused_files_.erase(id);
-  if (!inode->has_unreported_loss()) {
+  if (!inode->has_unreported_loss() || inode->get_lost_offset()) {
     co_return false;
   }
   CO_TRY(co_await commit_state(*inode, DataLoss::kReported));

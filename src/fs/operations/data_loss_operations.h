@@ -14,6 +14,12 @@ class DataLossOperations {
   Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time);
   Task<Result<>> acknowledge_data_loss(InodeId id);
   Task<Result<LostFileState>> inspect_lost_file(InodeId id);
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id);
+  Task<Result<>> accept_lost_data(InodeId id);
+
+  // After a rejoin, removes the intent of deferred writes that this mount has left without a loss.
+  // `fields` are recent ones of `id`.
+  Task<Result<>> withdraw_deferral(InodeId id, const InodeFields& fields);
 
   // Precedes a rename or a link of `inode`. Fails with EIO if it has lost data.
   Result<> check_publication(const Inode& inode);

@@ -248,18 +248,20 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (S_ISLNK(file.mode)) {
     services.files.write_initial_data(*inode, as_bytes(file.symlink_target), reservation);
   }
+  if (file.is_opened_for_writing) {
+    services.files.get_deferred_writes().handle_creation(*inode);
+  }
   services.scratch.record_creation(id, file, parent, vacant.hash,
                                    insert_name(services, vacant, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   reservation = {};
-  const bool defers_commit =
-      file.may_defer_commit && S_ISREG(file.mode) && !services.volume.is_writeback;
+  const bool defers_commit = file.may_defer_commit && S_ISREG(file.mode);
   if (defers_commit) {
     services.deferred_creations.start_commit(*inode);
   } else {
     CO_TRY(co_await (vacant.is_pending
-                         ? services.pending_names.complete_change(parent, id, /*is_removal=*/false)
-                         : services.volume.complete_change({parent})));
+                         ? services.pending_names.commit_change(parent, /*is_removal=*/false)
+                         : services.volume.log.commit()));
   }
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
@@ -395,6 +397,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
 
   record_logged_change(services.volume, receipt, id);
   InodeFields& fields = inode->modify_fields();
+  inode->protect_data();
   if (fields.link_count++ == 0) {
     services.orphans.cancel_reclaim(*inode);
   }
@@ -403,7 +406,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   apply_project_change(*inode, std::move(project));
   insert_name(services, vacant, *inode);
   reservation = {};
-  CO_TRY(co_await services.volume.complete_change({parent, id}));
+  CO_TRY(co_await services.volume.log.commit());
   reference.pass_to_caller();
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
@@ -454,11 +457,8 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
   }
   reservation = {};
   CO_TRY(co_await (locked.pending_inode
-                       ? services.pending_names.complete_change(parent, id, /*is_removal=*/true)
-                       : services.volume.complete_change({parent, id})));
-  if (inode && !services.volume.is_writeback) {
-    (*inode)->has_durable_link = (*inode)->get_fields().link_count > 0;
-  }
+                       ? services.pending_names.commit_change(parent, /*is_removal=*/true)
+                       : services.volume.log.commit()));
   co_return {};
 }
 

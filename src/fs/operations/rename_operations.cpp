@@ -115,7 +115,7 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   assign_name(services, name, nullptr);
   drop_old_link(services, name);
   reservation = {};
-  co_return co_await services.volume.complete_change({target.parent});
+  co_return co_await services.volume.log.commit();
 }
 
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
@@ -172,6 +172,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
         0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
     record_logged_change(services.volume, receipt);
+    (*from.inode)->protect_data();
+    if (mode == RenameMode::kExchange) {
+      (*to.inode)->protect_data();
+    }
     Inode* replacement = mode == RenameMode::kExchange ? to.inode->inode.get() : nullptr;
     if (whiteout) {
       replacement =
@@ -188,16 +192,11 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     }
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
-  if (to.removed_directory != nullptr) {
-    CO_TRY(co_await services.volume.log.commit());
-  } else {
-    CO_TRY(co_await services.volume.complete_change(
-        {from.parent, to.parent, from.entry->inode, (to.entry ? to : from).entry->inode}));
-  }
+  CO_TRY(co_await services.volume.log.commit());
   if (!to.entry) {
     (*to.directory)->creation_credit = Directory::kCreationCredit;
     // Where nodes publish files, the next name in this bucket is probably that of another node.
-    if (!reuses_bucket && !services.volume.is_writeback) {
+    if (!reuses_bucket) {
       services.buckets.release(std::move(*to.bucket));
     }
   }

@@ -2,7 +2,6 @@
 
 #include "format/acl.h"
 #include "format/xattrs.h"
-#include "fs/inode/writeback_directories.h"
 
 namespace rollfs {
 namespace {
@@ -66,7 +65,7 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   }
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(change.check_owner, inode->get_fields()));
   change.clears_set_group_id |= (forbidden_bits & S_ISGID) != 0;
-  CO_TRY(check_writeback_xattr(change, *inode));
+  CO_TRY(check_durability_xattr(change, *inode));
   CO_TRY(co_await inode->xattrs.load());
   Xattrs xattrs = inode->xattrs.get_all();
   const bool exists = xattrs.erase(change.name) > 0;
@@ -88,11 +87,11 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   fields.mode = mode;
   fields.change_time = volume_.get_timestamp();
   inode->xattrs.replace(std::move(xattrs));
-  if (fields.link_count > 0) {
-    volume_.log.start_commit();
-  }
   reservation = {};
-  co_return co_await volume_.complete_change({id});
+  if (!deferred_writes_.try_defer_attributes(inode)) {
+    CO_TRY(co_await volume_.log.commit());
+  }
+  co_return {};
 }
 
 Task<Result<>> remove_capabilities(Inode& inode, SpaceManager& space) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/directory/directory_cache.h"
+#include "fs/inode/deferred_writes.h"
 #include "fs/inode/inode_cache.h"
 #include "fs/space/space_manager.h"
 
@@ -10,8 +11,12 @@ namespace rollfs {
 class XattrOperations {
  public:
   XattrOperations(Volume& volume, SpaceManager& space, InodeCache& inodes,
-                  DirectoryCache& directories)
-      : volume_(volume), space_(space), inodes_(inodes), directories_(directories) {}
+                  DirectoryCache& directories, DeferredWrites& deferred_writes)
+      : volume_(volume),
+        space_(space),
+        inodes_(inodes),
+        directories_(directories),
+        deferred_writes_(deferred_writes) {}
 
   Task<Result<Xattrs>> read_xattrs(InodeId id);
   Task<Result<AccessRules>> read_access_rules(InodeId id);
@@ -22,6 +27,7 @@ class XattrOperations {
   SpaceManager& space_;
   InodeCache& inodes_;
   DirectoryCache& directories_;
+  DeferredWrites& deferred_writes_;
 };
 
 // Requires the loaded attributes if the volume may have ACLs.

@@ -60,6 +60,7 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
     fields.has_removed_link = true;
     return;
   }
+  inode.end_deferral();  // A scratch file needs no commit at its close.
   const InodeId id = inode.get_id();
   if (fields.is_temporary) {  // The adopter of its first entry frees it.
     fields.has_removed_link = true;
@@ -67,9 +68,6 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
     return;
   }
   const TablePosition position = table_.insert({SlotEntryKind::kOrphan, id.number, id.generation});
-  if (!inode.has_durable_link) {
-    volume_.log.end_cancellation_wait();
-  }
   if (references_.is_only_holder(id)) {
     ++orphan_count_;
     private_orphans_[id.number] = {{id, volume_.get_loop().get_time()}, position};

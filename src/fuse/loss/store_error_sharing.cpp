@@ -24,11 +24,24 @@ void StoreErrors::detach_filesystem() {
   }
 }
 
-Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
-  while (mount_tag_ == 0) {
-    mount_tag_ = std::random_device()();
-    table_.get_record().set_entry(EntryKind::kMountTag, 0, 0, mount_tag_);
+void StoreErrors::initialize_tag(uint32_t& tag, uint64_t key) {
+  while (tag == 0) {
+    tag = std::random_device()();
+    table_.get_record().set_entry(EntryKind::kMountTag, 0, key, tag);
   }
+}
+
+uint32_t StoreErrors::get_deferral_tag() {
+  initialize_tag(deferral_tag_, kDeferralTagKey);
+  return deferral_tag_;
+}
+
+bool StoreErrors::can_withdraw_intent(InodeId id, uint32_t tag) const {
+  return tag != 0 && tag == deferral_tag_ && check_publication(id);
+}
+
+Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
+  initialize_tag(mount_tag_, kMappingTagKey);
   if (pending_withdrawals_.contains(id)) {  // Else the old intent would count as a loss.
     CO_TRY(co_await run_withdrawal(id));
   }

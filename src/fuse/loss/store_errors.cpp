@@ -227,7 +227,7 @@ void StoreErrors::recover_state() {
   RecoveryRecord& record = table_.get_record();
   detach_filesystem();
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kMountTag)) {
-    mount_tag_ = entry.value;
+    (entry.key == kDeferralTagKey ? deferral_tag_ : mount_tag_) = entry.value;
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostChange)) {
     losses_[entry.inode] = {.error_code = static_cast<int>(entry.value >> 32U),

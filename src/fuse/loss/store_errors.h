@@ -45,6 +45,10 @@ class StoreErrors {
   Task<Result<>> record_write_intent(InodeId id);
   // Call it when the pages that an earlier incarnation has served are dropped.
   void withdraw_write_intent(InodeId id);
+  // See KernelCache.
+  uint32_t get_deferral_tag();
+  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const;
+  [[nodiscard]] bool may_have_deferred_writes() const { return deferral_tag_ != 0; }
 
   // The write of the stores has failed.
   void record_failed_stores(KernelInodeId inode, const Error& error);
@@ -54,8 +58,6 @@ class StoreErrors {
   void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
   // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
   void record_possible_loss(InodeId id);
-  // Records the loss of a change that only fsync reports.
-  void record_lost_change(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, false}); }
   // Call it when the kernel has forgotten `inode`. An unreported loss stays.
   void erase_inode(KernelInodeId inode);
   // Ends an unreported loss of data. Call it when `inode` has been truncated to size 0.
@@ -88,6 +90,9 @@ class StoreErrors {
   void recover_state();
 
  private:
+  static constexpr uint64_t kMappingTagKey = 0;
+  static constexpr uint64_t kDeferralTagKey = 1;
+
   struct Loss {
     int error_code = 0;
     uint32_t handle_limit = 0;  // The descriptors with a lower serial number were open.
@@ -107,6 +112,8 @@ class StoreErrors {
     }
   };
 
+  // Gives `tag` a value, unless it has one. `key` is that of its EntryKind::kMountTag.
+  void initialize_tag(uint32_t& tag, uint64_t key);
   // `inode` is 0 if the kernel does not know `id`.
   void record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss);
   void add_unreported_loss(InodeId id, UnreportedLoss loss);
@@ -126,8 +133,9 @@ class StoreErrors {
   InodeTable& table_;
   Filesystem* filesystem_ = nullptr;
   TimePoint lease_expiry_ = TimePoint::max();
-  Timestamp failure_time_;  // The end of the lease of the previous incarnation.
-  uint32_t mount_tag_ = 0;  // 0 until the first write intent. A live upgrade passes on none.
+  Timestamp failure_time_;     // The end of the lease of the previous incarnation.
+  uint32_t mount_tag_ = 0;     // 0 until the first write intent. A live upgrade passes on none.
+  uint32_t deferral_tag_ = 0;  // The same for deferred writes.
   std::set<InodeId> pending_withdrawals_;
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.

@@ -52,6 +52,7 @@ struct KernelInode {
   bool has_reference = false;  // The table holds one reference in the attached filesystem.
   bool has_cached_attributes = false;
   bool is_recently_used = false;
+  bool may_have_synchronous_descriptor = true;  // Not part of the handover state.
   bool is_unlinked =
       false;  // See NameInvalidator::release_inode(). Not part of the handover state.
   boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.

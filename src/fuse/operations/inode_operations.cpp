@@ -190,20 +190,20 @@ Task<Result<Reply>> Operations::open(Request& request) {
 Task<Result<Reply>> Operations::read(Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const InodeId id = TRY(resolve_open_file(request.header.nodeid, input.fh));
-  const auto read_data = [this, id, input] {
-    return and_then(filesystem_.read(id, input.offset, input.size),
-                    [](BufferList&& data) { return Reply{.data = std::move(data)}; });
+  const auto read_data = [this, &request, id, input] {
+    return then(filesystem_.read(id, input.offset, input.size),
+                [this, &request, id](Result<BufferList>&& data) -> Task<Result<Reply>> {
+                  if (!data) {
+                    return read_before_loss(request, id, std::move(data.error()));
+                  }
+                  return Reply{.data = std::move(*data)};
+                });
   };
   if (request.is_page_read() && filesystem_.find_latest_size(id)) {
     return and_then(filesystem_.watch_size(id),
                     [read_data](std::optional<uint64_t> /*size*/) { return read_data(); });
   }
   return read_data();
-}
-
-Name Operations::find_only_name(KernelInodeId inode) const {
-  const auto& names = table_.get_inode(inode).names;
-  return names.size() == 1 ? *names.front() : Name{};
 }
 
 Task<Result<Reply>> Operations::write(Request& request) {
@@ -221,14 +221,11 @@ Task<Result<Reply>> Operations::write(Request& request) {
       CO_TRY(co_await clear_privileges_before_write(filesystem_, id, caller, tracker))) {
     co_await permissions_.refresh_open_file(inode);
   }
-  const Name name = find_only_name(inode);
   // The kernel derives the offset of an append from its cached size, which may be stale.
   WriteOptions options{.is_append = request.is_append(),
                        .end_check = request.end_check,
                        .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
                        .caller = &caller,
-                       .directory = table_.get_inode(name.parent).id,
-                       .name = name.text,
                        .shared_data = request.share_arguments(arguments.get_remaining()),
                        .receipt = get_receipt(request)};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
@@ -266,10 +263,18 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   }
   co_await pages_.invalidate_pages(input.nodeid_out);
   // The request does not show O_SYNC, and the kernel sends no FSYNC after it.
-  if (filesystem_.has_unwritten_data(target)) {
+  if (table_.get_inode(input.nodeid_out).may_have_synchronous_descriptor) {
     CO_TRY(co_await filesystem_.synchronize(target));
   }
   co_return Reply{.body = fuse_write_out{.size = static_cast<uint32_t>(copied_size)}};
+}
+
+// Its reply reports a loss of the file.
+Task<Result<Reply>> Operations::finish_close(Request& request) {
+  if (const Result<InodeId> id = resolve_inode(request.header.nodeid)) {
+    CO_TRY(co_await filesystem_.finish_close(*id));
+  }
+  co_return Reply{};
 }
 
 Task<Result<Reply>> Operations::synchronize(Request& request) {
@@ -278,7 +283,11 @@ Task<Result<Reply>> Operations::synchronize(Request& request) {
   if (request.header.opcode == FUSE_FSYNCDIR) {
     CO_TRY(co_await filesystem_.synchronize_entries(id));
   }
-  CO_TRY(co_await filesystem_.synchronize(id));
+  const Result<> result = co_await filesystem_.synchronize(id);
+  if (!result && result.error().code == EIO) {
+    CO_TRY(co_await accept_lost_data(request, id));
+  }
+  CO_TRY(result);
   co_return Reply{};
 }
 

@@ -51,6 +51,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   NewFile file = make_new_file(request, input.mode, input.umask);
   file.is_exclusive = (input.flags & O_EXCL) != 0;
   file.is_opened_for_update = (input.flags & O_ACCMODE) == O_RDWR;
+  file.is_opened_for_writing =
+      (input.flags & O_ACCMODE) != O_RDONLY && (input.flags & O_DSYNC) == 0;
   file.may_defer_commit = may_defer_commit(request);
   NameChecker checker(request.header, table_, file.mode);
   file.check_name = checker.make_check({request.header.nodeid, name});
@@ -139,12 +141,6 @@ Task<Result<Reply>> Operations::create_symlink(Request& request) {
   NewFile file = make_new_file(request, S_IFLNK | ACCESSPERMS, /*umask=*/0);
   file.symlink_target = arguments.read_string();
   return create_entry(request, name, std::move(file));
-}
-
-Task<Result<Reply>> Operations::confirm_name(Request& request) {
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  CO_TRY(co_await filesystem_.confirm_name(id));
-  co_return Reply{};
 }
 
 std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {

@@ -50,7 +50,7 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
     case FUSE_STATFS:
       return {.execute = &Operations::get_space_usage, .is_repeatable = true};
     case FUSE_FLUSH:
-      return {.execute = &Operations::confirm_name, .is_repeatable = true};
+      return {.execute = &Operations::finish_close, .is_repeatable = true};
     case FUSE_CREATE:
       return {&Operations::create_and_open};
     case FUSE_TMPFILE:

@@ -1,6 +1,8 @@
 // Translates FUSE requests into calls of the filesystem.
 #pragma once
 
+#include <sys/mount.h>
+
 #include "fs/filesystem.h"
 #include "fuse/attributes/permission_synchronizer.h"
 #include "fuse/caller/lookup_caller.h"
@@ -45,6 +47,7 @@ class Operations {
         throttle_(throttle),
         access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
+        is_read_only_((mount_flags & MS_RDONLY) != 0),
         has_acls_(has_acls) {}
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
@@ -98,6 +101,12 @@ class Operations {
                                          TimePoint start_time, std::optional<InodeId> actual_inode);
   Task<Result<Reply>> lookup_found_file(Request& request, std::string_view name, InodeId id);
 
+  // loss_operations.cpp
+  // For a READ that has failed with `error`. Returns its part below the lost offset, if it has one.
+  Task<Result<Reply>> read_before_loss(const Request& request, InodeId id, Error error);
+  // For an FSYNC that reports a loss. Has no effect unless its caller may write the file.
+  Task<Result<>> accept_lost_data(const Request& request, InodeId id);
+
   // moved_inode_checks.cpp
   // See ResolvedNames::list_other_names().
   [[nodiscard]] std::vector<Name> list_other_names(const Request& request, NameView name,
@@ -146,8 +155,6 @@ class Operations {
   Task<Result<Reply>> create_special_file(Request& request);
   Task<Result<Reply>> create_directory(Request& request);
   Task<Result<Reply>> create_symlink(Request& request);
-  // For the close of a file with Filesystem::has_unconfirmed_name().
-  Task<Result<Reply>> confirm_name(Request& request);
   Task<Result<Reply>> remove_name(Request& request);
   Task<Result<Reply>> rename(Request& request);
   Task<Result<Reply>> read_directory(Request& request);
@@ -168,6 +175,7 @@ class Operations {
   Task<Result<Reply>> read(Request& request);
   Task<Result<Reply>> write(Request& request);
   Task<Result<Reply>> copy_range(Request& request);
+  Task<Result<Reply>> finish_close(Request& request);
   Task<Result<Reply>> synchronize(Request& request);
   Task<Result<Reply>> get_space_usage(Request& request);
 
@@ -207,9 +215,6 @@ class Operations {
   Result<InodeId> resolve_inode(KernelInodeId inode);
   // Also fails with EIO if writes were lost since `file_handle` was opened.
   Result<InodeId> resolve_open_file(KernelInodeId inode, uint64_t file_handle);
-  // Returns the directory of the only name that the kernel has for `inode`, or InodeId{}.
-  // Returns a name with the parent 0 unless the kernel knows exactly one.
-  [[nodiscard]] Name find_only_name(KernelInodeId inode) const;
   fuse_open_out make_open_reply(KernelInodeId inode);
   static fuse_attr encode_attributes(const Attributes& attributes);
   static Duration get_attribute_duration(const Attributes& attributes);
@@ -232,6 +237,7 @@ class Operations {
   uint32_t substitute_count_ = 0;
   TimePoint deferral_suspension_end_;
   std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
+  bool is_read_only_;
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
   // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
   bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;

@@ -29,10 +29,9 @@ struct RecordedInode {
   // These are true for at least as long as a crash would lose what a call has acknowledged.
   bool has_unwritten_data;
   bool has_unwritten_stores;
-  bool has_uncommitted_changes;
 
   [[nodiscard]] bool has_volatile_changes() const {
-    return has_unwritten_data || has_unwritten_stores || has_uncommitted_changes;
+    return has_unwritten_data || has_unwritten_stores;
   }
 };
 
@@ -63,7 +62,7 @@ enum class EntryKind : uint32_t {
   kUnscannedProcess,  // The process identifier. The inode is 0.
   kProgramVersion,    // 0, and the data version.
   kParentProcess,     // The identifiers of a process and of its parent. The inode is 0.
-  kMountTag,          // 0, and the tag. The inode is 0.
+  kMountTag,          // 0 for mappings or 1 for deferred writes, and the tag. The inode is 0.
   // The opcode above the 32 bits of the parent of a CREATE or the thread of a GETATTR, or 0 for a
   // SETATTR or LINK; and the size in its reply.
   kSizeCaller,

@@ -28,10 +28,6 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
   if (entry_inode != 0) {
     table_.publish_inode(entry_inode);
   }
-  for (const KernelInodeId unlinked_inode : request.unlinked_inodes) {
-    record_metadata_change(unlinked_inode);
-  }
-  record_metadata_change(FUSE_ROOT_ID);  // See Volume::record_deferred_change().
   switch (request.header.opcode) {
     case FUSE_OPEN:
       record_open(inode, request.get_argument<fuse_open_in>().flags);
@@ -46,42 +42,21 @@ void RequestRecorder::record_reply(const Request& request, KernelInodeId entry_i
       if ((flags & O_TRUNC) != 0) {
         record_data_change(entry_inode);
       }
-      record_metadata_change(inode);
       break;
     }
     case FUSE_WRITE:
     case FUSE_FALLOCATE:
+    case FUSE_SETATTR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
       record_data_change(inode);
       break;
     case FUSE_COPY_FILE_RANGE:
       record_data_change(request.get_argument<fuse_copy_file_range_in>().nodeid_out);
       break;
-    case FUSE_SETATTR:
-      record_data_change(inode);
-      record_metadata_change(inode);
-      break;
-    case FUSE_LINK:
-      record_metadata_change(entry_inode);
-      record_metadata_change(inode);
-      break;
-    case FUSE_RENAME:
-    case FUSE_RENAME2:
-      record_metadata_change(request.get_argument<fuse_rename_in>().newdir);
-      [[fallthrough]];
-    case FUSE_MKNOD:
-    case FUSE_MKDIR:
-    case FUSE_SYMLINK:
-    case FUSE_UNLINK:
-    case FUSE_RMDIR:
-    case FUSE_SETXATTR:
-    case FUSE_REMOVEXATTR:
-      record_metadata_change(inode);
-      break;
     case FUSE_FSYNC:
     case FUSE_FSYNCDIR:
-      if (table_.get_record().get_inode(inode).has_volatile_changes()) {
-        remove_outdated_marks(std::array{inode});
-      }
+      remove_outdated_marks(inode);
       break;
     default:
       break;
@@ -119,12 +94,6 @@ void RequestRecorder::record_data_change(KernelInodeId inode) {
   }
 }
 
-void RequestRecorder::record_metadata_change(KernelInodeId inode) {
-  if (inode != 0 && filesystem_->has_uncommitted_inodes()) {
-    mark_inode(inode, &RecordedInode::has_uncommitted_changes);
-  }
-}
-
 void RequestRecorder::mark_inode(KernelInodeId inode, bool RecordedInode::* mark) {
   RecoveryRecord& record = table_.get_record();
   RecordedInode& state = record.get_inode(inode);
@@ -143,8 +112,8 @@ Task<> RequestRecorder::check_marked_inodes() {
     co_await sleep_for(loop_, kCheckInterval);
     std::ranges::sort(marked_inodes_);
     marked_inodes_.erase(std::ranges::unique(marked_inodes_).begin(), marked_inodes_.end());
-    if (filesystem_ != nullptr) {
-      remove_outdated_marks(marked_inodes_);
+    for (const KernelInodeId inode : marked_inodes_) {
+      remove_outdated_marks(inode);
     }
     std::erase_if(marked_inodes_, [&](KernelInodeId inode) {
       return !table_.get_record().get_inode(inode).has_volatile_changes();
@@ -152,19 +121,11 @@ Task<> RequestRecorder::check_marked_inodes() {
   }
 }
 
-void RequestRecorder::remove_outdated_marks(std::span<const KernelInodeId> inodes) {
-  std::vector<InodeId> uncommitted_ids = filesystem_->list_uncommitted_inodes();
-  std::ranges::sort(uncommitted_ids);
-  for (const KernelInodeId inode : inodes) {
-    RecordedInode& state = table_.get_record().get_inode(inode);
-    if (!state.has_volatile_changes()) {
-      continue;
-    }
-    // With `-o writeback`, written stores become unwritten data.
+void RequestRecorder::remove_outdated_marks(KernelInodeId inode) {
+  if (RecordedInode& state = table_.get_record().get_inode(inode);
+      state.has_volatile_changes() && filesystem_ != nullptr) {
     state.has_unwritten_data = filesystem_->has_unwritten_data(state.id);
-    order_stores();
     state.has_unwritten_stores &= page_writer_.is_writing(inode);
-    state.has_uncommitted_changes &= std::ranges::binary_search(uncommitted_ids, state.id);
   }
 }
 

@@ -9,8 +9,8 @@
 namespace rollfs {
 
 // An inode is marked before the reply to each change that a crash could lose, and is unmarked by an
-// FSYNC or a periodic check. So the filesystem need not report its commits, and a crash can fail
-// the descriptors of a file whose data became durable within the last kCheckInterval.
+// FSYNC, a FLUSH or a periodic check. So the filesystem need not report its commits, and a crash
+// can fail the descriptors of a file whose data became durable within the last kCheckInterval.
 class RequestRecorder {
  public:
   static constexpr Duration kCheckInterval = 100ms;
@@ -25,16 +25,16 @@ class RequestRecorder {
   void record_write_back(KernelInodeId inode);
   // Precedes the successful reply to `request`. `entry_inode` is the inode that it adds, or 0.
   void record_reply(const Request& request, KernelInodeId entry_inode);
+  // Precedes the reply to a FLUSH.
+  void remove_outdated_marks(KernelInodeId inode);
   // Precedes the handling of a RELEASE. Returns false if a crashed daemon has counted `request`.
   bool record_release(const Request& request);
 
  private:
   void record_open(KernelInodeId inode, uint32_t flags);
   void record_data_change(KernelInodeId inode);
-  void record_metadata_change(KernelInodeId inode);
   void mark_inode(KernelInodeId inode, bool RecordedInode::* mark);
   Task<> check_marked_inodes();
-  void remove_outdated_marks(std::span<const KernelInodeId> inodes);
 
   EventLoop& loop_;
   InodeTable& table_;

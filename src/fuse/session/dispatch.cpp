@@ -139,14 +139,28 @@ void KernelSession::close_descriptor(RequestIterator request) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
     channel_.send_error(request->header.unique, EIO);
-  } else if (filesystem_ != nullptr &&
-             filesystem_->has_unconfirmed_name(table_.get_inode(inode).id)) {
-    submit_request(*request);  // Such a file is still empty, so it has no write-back to wait for.
+  } else if (prepare_close(inode)) {
+    submit_request(*request);
     return;
   } else {
-    page_watcher_.finish_close(*request);
+    finish_close(*request);
   }
   requests_.erase(request);
+}
+
+bool KernelSession::prepare_close(KernelInodeId inode) {
+  const KernelInode& state = table_.get_inode(inode);
+  if (filesystem_ != nullptr && state.has_reference) {
+    return filesystem_->prepare_close(state.id);
+  }
+  // The file can be unreadable until the rejoin has withdrawn its write intent.
+  return !operations_ && store_errors_.may_have_deferred_writes() &&
+         open_files_.get_open_counts(state.id).writable > 0;
+}
+
+void KernelSession::finish_close(const Request& request) {
+  recorder_.remove_outdated_marks(request.header.nodeid);
+  page_watcher_.finish_close(request);
 }
 
 void KernelSession::release_descriptor(const Request& request) {

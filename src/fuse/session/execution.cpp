@@ -226,13 +226,19 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     send_error(request, result.error().code);
     return;
   }
+  if (request.header.opcode == FUSE_FLUSH) {
+    finish_close(request);
+    return;
+  }
   const KernelInodeId entry_inode = std::exchange(request.entry_inode, 0);
   const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
   if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
-    ++table_.get_inode(inode).open_count;
     // The arguments of OPEN, CREATE and TMPFILE all begin with the flags.
-    writable_pages_.add_descriptor(inode, request.get_argument<fuse_open_in>().flags,
-                                   request.header.pid);
+    const uint32_t flags = request.get_argument<fuse_open_in>().flags;
+    KernelInode& state = table_.get_inode(inode);
+    state.may_have_synchronous_descriptor &= state.open_count++ > 0;
+    state.may_have_synchronous_descriptor |= (flags & O_DSYNC) != 0;  // O_SYNC includes this bit.
+    writable_pages_.add_descriptor(inode, flags, request.header.pid);
   } else if (request.is_page_read()) {
     shared_state_.inodes_with_pages.insert(inode);
     futexes_.record_page_read(inode);

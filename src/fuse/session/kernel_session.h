@@ -57,7 +57,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void resume_filesystem(Filesystem& filesystem) override;
   void attach_file_locks(FileLockManager& file_locks) override;
   void detach_filesystem(const std::vector<InodeId>& lost_files) override;
-  void record_lost_changes(const std::vector<InodeId>& inodes) override;
   [[nodiscard]] bool can_enforce_acls() const override;
   Task<> drain_changes() override;
   Task<> stop() override;
@@ -94,6 +93,13 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> update_ownership(InodeId id) override;
   Task<> update_permissions(Attributes attributes, uint64_t version) override;
   void refresh_permissions() override;
+  uint32_t get_deferral_tag() override { return store_errors_.get_deferral_tag(); }
+  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const override {
+    return store_errors_.can_withdraw_intent(id, tag);
+  }
+  [[nodiscard]] bool may_have_synchronous_descriptor(InodeId id) const override {
+    return table_.get_inode(table_.find_inode(id)).may_have_synchronous_descriptor;
+  }
 
  private:
   using RequestIterator = RequestQueue::Iterator;
@@ -109,6 +115,9 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
   void close_descriptor(RequestIterator request);
+  // Returns true if a FLUSH of `inode` must wait for Filesystem::finish_close().
+  bool prepare_close(KernelInodeId inode);
+  void finish_close(const Request& request);
   void release_descriptor(const Request& request);
 
   // execution.cpp

@@ -64,13 +64,6 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   pages_.start_invalidating_all();
 }
 
-void KernelSession::record_lost_changes(const std::vector<InodeId>& inodes) {
-  for (const InodeId id : inodes) {
-    count_probe("fuse.metadata_change_lost");
-    store_errors_.record_lost_change(id);
-  }
-}
-
 bool KernelSession::can_enforce_acls() const {
   const std::optional<KernelProtocol> protocol = get_protocol();
   return !protocol || (protocol->flags & FUSE_POSIX_ACL) != 0;

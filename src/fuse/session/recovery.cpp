@@ -81,12 +81,9 @@ void KernelSession::recover_inode(KernelInodeId inode) {
   }
   if (recorded.has_unwritten_stores) {
     store_errors_.record_lost_stores(inode, {EIO, "the daemon crashed"});
-  } else if (recorded.has_uncommitted_changes) {
-    store_errors_.record_lost_change(recorded.id);
   }
   order_stores();
   recorded.has_unwritten_data = recorded.has_unwritten_stores = false;
-  recorded.has_uncommitted_changes = false;
 }
 
 void KernelSession::attach_receipt(PendingRequest& request) {

@@ -14,7 +14,7 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kConcurrentBatchCount = 16;
+constexpr size_t kConcurrentBatchCount = 256;  // They share commits.
 
 struct FillerOptions {
   std::string disk_location;
@@ -128,9 +128,8 @@ Result<> fill_volume(const FillerOptions& options) {
     return make_error(EINVAL,
                       "FILES must exceed LARGE_DIRECTORY_FILES, and --parts must exceed --part");
   }
-  MountOptions mount_options = TRY(parse_mount_options(
-      fmt::format("name=filler{},writeback,cache_size=256M", options.part_index)));
-  mount_options.filesystem.allows_writeback = true;
+  MountOptions mount_options =
+      TRY(parse_mount_options(fmt::format("name=filler{},cache_size=256M", options.part_index)));
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   const Environment environment = reactor->get_environment();
   VolumeFiller filler(environment.loop, options);
