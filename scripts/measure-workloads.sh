@@ -8,7 +8,7 @@ set -euo pipefail
 rollfs=$(realpath "$1")
 output_root=$2
 shift 2
-(($# > 0)) || set -- sequential sequential-writeback streams small-write append append-follow \
+(($# > 0)) || set -- sequential sequential-close streams small-write append append-follow \
   stat applications
 script_directory=$(dirname "$0")
 # shellcheck source=scripts/cluster-run-common.sh
@@ -26,12 +26,12 @@ preallocate_image() {
 run_bench() { "${BENCH:-$rollfs}" bench "$@" --mounts "$mountpoints"; }
 
 # Usage: measure_workload NAME
-# NAME is "applications", or a workload of `rollfs bench` with the optional suffix "-writeback".
+# NAME is "applications", or a workload of `rollfs bench` with the optional suffix "-close".
 measure_workload() {
   output_directory=$output_root/$1
   local node_count=2
   [[ $1 != append* ]] || node_count=${NODES:-64}
-  [[ $1 != *-writeback ]] || MOUNT_OPTIONS=${MOUNT_OPTIONS:-cache_size=256M},writeback
+  [[ $1 != *-close ]] || MOUNT_OPTIONS=${MOUNT_OPTIONS:-cache_size=256M},durability=close
   if [[ $1 == sequential* || $1 == streams* ]]; then
     start_cluster "$node_count" --size 8G
     "$rollfs" cluster down "$cluster_directory"
@@ -44,7 +44,7 @@ measure_workload() {
   if [[ $1 == applications ]]; then
     "$script_directory/measure-applications.sh" "$cluster_directory"/mnt/{0,1}
   else
-    run_bench "${1%-writeback}"
+    run_bench "${1%-close}"
   fi | tee "$output_directory/report.txt"
 }
 

@@ -102,6 +102,24 @@ TEST_F(HistoryCheckerTest, FailedWriteTakesNoEffectAfterASeal) {
   EXPECT_EQ(get_violations(), Names{"changed_sealed_file"});
 }
 
+TEST_F(HistoryCheckerTest, DeferredDataMayBeLostOnlyByAFaultOfItsWriterBeforeAClose) {
+  workload_ = HistoryWorkload::kDeferral;
+  const uint64_t object = (kMaximumHistoryNodeCount + 1) * kDeferredRegistersPerFile;
+  add_event(kWrite, kB, 1, 2).object = object;
+  add_event(kWrite, kC, 3, 4).object = object + 1;
+  add_event(kLostRead, 0, 9, 10).object = object + 1;
+  EXPECT_EQ(get_violations(), Names{"unexplained_loss"});
+  HistoryEvent& fault = add_event(kOpen, 0, 7, 8);
+  fault.error_code = ENOTCONN;
+  EXPECT_EQ(get_violations(), Names{"unexplained_loss"});
+  fault.node = 1;
+  HistoryEvent& close = add_event(kClose, kB, 5, 6);
+  close.object = object;
+  EXPECT_EQ(get_violations(), Names{});
+  close.object = object + 1;
+  EXPECT_EQ(get_violations(), Names{"lost_synced_write"});
+}
+
 TEST_F(HistoryCheckerTest, ObjectsAreIndependent) {
   add_event(kWrite, kA, 1, 2);
   add_event(kWrite, kB, 3, 4).object = 1;

@@ -104,7 +104,7 @@ class BackupTest : public ClusterFixture {
 
 TEST_F(BackupTest, SnapshotUnderTheMainJobHasEverySynchronizedFile) {
   constexpr size_t kNodeCount = 4;
-  ASSERT_TRUE(start_cluster(kNodeCount, "--size 64G -o cache_size=32M,writeback"));
+  ASSERT_TRUE(start_cluster(kNodeCount, "--size 64G -o cache_size=32M,durability=close"));
   auto farm = std::async(
       std::launch::async, run_rollfs,
       fmt::format("bench farm --mounts '{0}/0,{0}/1,{0}/2,{0}/3' --rate 100 --scale 0.005 "
@@ -235,7 +235,7 @@ TEST_F(FreezeTest, MakesCachedDataDurableAndDelaysOnlyChanges) {
   if (!can_map_shared()) {
     GTEST_SKIP() << "the kernel lacks shared mappings";
   }
-  ASSERT_TRUE(start_cluster(3, "--size 64G -o writeback"));
+  ASSERT_TRUE(start_cluster(3, "--size 64G -o durability=close"));
   create_directory(get_path(0, "directory"));
   write_file(get_path(1, "mapped"), "before");
   const SharedMapping mapping(open_file(get_path(1, "mapped"), O_RDWR), 4 * kKiB);

@@ -71,10 +71,8 @@ TEST_P(CoherenceTest, ConcurrentReadIsNeitherStaleNorTorn) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(CommitModes, CoherenceTest, testing::Values("", "-o writeback"),
-                         [](const auto& test) {
-                           return test.param.empty() ? "Default" : "Writeback";
-                         });
+INSTANTIATE_TEST_SUITE_P(CommitModes, CoherenceTest, testing::Values("", "-o durability=close"),
+                         [](const auto& test) { return test.param.empty() ? "Default" : "Close"; });
 
 }  // namespace
 }  // namespace rollfs

@@ -55,3 +55,11 @@ def start_call(function: Callable[..., object], *arguments: object) -> Future:
     call = ThreadPoolExecutor(1).submit(function, *arguments)
     wait([call], timeout=1)
     return call
+
+
+def get_error(function: Callable[..., object], *arguments: object) -> int | None:
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0

@@ -31,6 +31,7 @@ Duration get_duration(const HistoryEvent& event) {
 void count_access(HistoryAction action, HistoryWorkloadSummary& workload) {
   using enum HistoryAction;
   workload.write_count += action == kWrite || action == kExclusiveLock ? 1 : 0;
+  workload.lost_read_count += action == kLostRead ? 1 : 0;
   constexpr std::array kReads = {kRead, kLogStatus, kLogSize, kTimeStatus, kAccess, kSharedLock};
   workload.read_count += std::ranges::count(kReads, action);
 }
@@ -125,24 +126,74 @@ bool is_fault_evidence(const HistoryEvent& event) {
          (event.error_code != 0 && event.workload != HistoryWorkload::kOrphan);
 }
 
-// A node may lose its orphans only by being fenced. The history does not show fencing, so accept a
-// failure if the other calls of the node show a fault at some time since the file was opened.
-void check_orphan_failures(EventSpan events, size_t node_count, HistoryViolations& violations) {
-  std::vector<std::vector<const HistoryEvent*>> faults_by_node(node_count);
-  for (const HistoryEvent& event : events) {
-    if (is_fault_evidence(event)) {
-      faults_by_node[event.node].push_back(&event);
+// The history does not show fencing, but its effects on the calls of the node.
+class FaultEvidence {
+ public:
+  explicit FaultEvidence(EventSpan events) {
+    for (const HistoryEvent& event : events) {
+      if (is_fault_evidence(event)) {
+        faults_by_node_.emplace(event.node, &event);
+      }
     }
   }
+
+  [[nodiscard]] bool has_fault(uint64_t node, WallTime begin, WallTime end) const {
+    const auto [first, last] = faults_by_node_.equal_range(node);
+    return std::any_of(first, last, [&](const auto& fault) {
+      return fault.second->end_time >= begin &&
+             fault.second->start_time <= end + kFaultEvidenceDelay;
+    });
+  }
+
+ private:
+  std::multimap<uint64_t, const HistoryEvent*> faults_by_node_;
+};
+
+// Deferred data may be lost only by a fault of its writer, and only until an fsync or a close.
+// Requires events in the order of their end times.
+void check_lost_reads(EventSpan events, const FaultEvidence& evidence,
+                      const ObjectCheckContext& context, HistoryViolations& violations) {
+  struct File {
+    WallTime creation_time;
+    std::vector<const HistoryEvent*> flushes;  // Each names the last register that it covers.
+  };
+  std::map<uint64_t, File> files;
   for (const HistoryEvent& event : events) {
-    if (!is_failed_orphan_access(event)) {
+    if (event.workload != HistoryWorkload::kDeferral) {
       continue;
     }
-    const auto is_explanation = [&](const HistoryEvent* fault) {
-      return std::cmp_greater_equal(fault->end_time.time_since_epoch().count(), event.argument) &&
-             fault->start_time <= event.end_time + kFaultEvidenceDelay;
-    };
-    if (std::ranges::none_of(faults_by_node[event.node], is_explanation)) {
+    const uint64_t number = event.object / kDeferredRegistersPerFile;
+    File& file = files.try_emplace(number, File{.creation_time = event.start_time}).first->second;
+    if (is_success(event, HistoryAction::kSync) || is_success(event, HistoryAction::kClose)) {
+      file.flushes.push_back(&event);
+    }
+    // A call that has stalled can also have failed by a fault of its own node.
+    if (event.action != HistoryAction::kLostRead || is_fault_evidence(event)) {
+      continue;
+    }
+    const auto flush = std::ranges::find_if(file.flushes, [&](const HistoryEvent* candidate) {
+      return candidate->object >= event.object &&
+             candidate->end_time + context.clock_skew < event.start_time;
+    });
+    if (flush != file.flushes.end()) {
+      violations.add(HistoryRule::kLostSyncedWrite,
+                     "data is unreadable although an fsync or a close had covered it",
+                     {event, **flush});
+    } else if (const uint64_t writer = number % kMaximumHistoryNodeCount;
+               !context.unfinished_nodes.contains(writer) &&
+               !evidence.has_fault(writer, file.creation_time, event.end_time)) {
+      violations.add(HistoryRule::kUnexplainedLoss,
+                     "the file has lost data, but its writer shows no fault", {event});
+    }
+  }
+}
+
+// A node may lose its orphans only by being fenced, at some time since the file was opened.
+void check_orphan_failures(EventSpan events, const FaultEvidence& evidence,
+                           HistoryViolations& violations) {
+  for (const HistoryEvent& event : events) {
+    if (is_failed_orphan_access(event) &&
+        !evidence.has_fault(event.node, WallTime(Duration(event.argument)), event.end_time)) {
       violations.add(HistoryRule::kUnusableOrphan,
                      "a call on an open file failed on a node that shows no fault", {event});
     }
@@ -272,7 +323,9 @@ HistoryVerdict check_history(std::vector<HistoryEvent> events, const HistoryChec
   for (const HistoryEvent& event : events) {
     check_call(event, options, verdict.violations);
   }
-  check_orphan_failures(events, verdict.nodes.size(), verdict.violations);
+  const FaultEvidence evidence(events);
+  check_orphan_failures(events, evidence, verdict.violations);
+  check_lost_reads(events, evidence, context, verdict.violations);
   check_space(events, verdict);
   check_objects(events, context, verdict.violations);
   return verdict;

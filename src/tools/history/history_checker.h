@@ -25,6 +25,7 @@ struct HistoryNodeSummary {
 struct HistoryWorkloadSummary {
   uint64_t write_count = 0;
   uint64_t read_count = 0;
+  uint64_t lost_read_count = 0;
 };
 
 struct HistoryVerdict {

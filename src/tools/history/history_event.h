@@ -16,6 +16,10 @@ inline constexpr uint64_t kMappedRegistersPerFile = 6;
 // In that workload, the `argument` of a kRead or kWrite that is a load or a store.
 inline constexpr uint64_t kMappedAccess = 1;
 
+// This many consecutive objects of HistoryWorkload::kDeferral are in one file. The number of a
+// file, modulo kMaximumHistoryNodeCount, is the node that writes it.
+inline constexpr uint64_t kDeferredRegistersPerFile = 24;
+
 inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
 
 enum class HistoryWorkload : uint8_t {
@@ -34,12 +38,14 @@ enum class HistoryWorkload : uint8_t {
   kTime,
   kPermission,
   kSeal,
+  kDeferral,
   kControl,
 };
 
-inline constexpr std::array<std::string_view, 16> kHistoryWorkloadNames = {
-    "register", "truncate", "publish", "orphan", "log",  "append",     "name", "size",
-    "lock",     "barrier",  "mapping", "growth", "time", "permission", "seal", "control"};
+inline constexpr std::array<std::string_view, 17> kHistoryWorkloadNames = {
+    "register", "truncate",   "publish", "orphan",   "log",     "append",
+    "name",     "size",       "lock",    "barrier",  "mapping", "growth",
+    "time",     "permission", "seal",    "deferral", "control"};
 
 enum class HistoryAction : uint8_t {
   // Gave the object the unique `value`, by write, truncate or rename; or appended it to a log.
@@ -55,6 +61,8 @@ enum class HistoryAction : uint8_t {
   kTornRead,
   // Returned data that is wrong, missing or surplus from offset `argument`.
   kCorruptRead,
+  // Returned EIO, as a file does that has lost deferred data.
+  kLostRead,
   // Did not find a name that always exists.
   kMissingName,
   // After the last append, record number `argument` of the log was `value`.
@@ -89,30 +97,20 @@ enum class HistoryAction : uint8_t {
   kSpace,
 };
 
-inline constexpr std::array<std::string_view, 24> kHistoryActionNames = {"write",
-                                                                         "unconfirmed_write",
-                                                                         "sync",
-                                                                         "read",
-                                                                         "torn_read",
-                                                                         "corrupt_read",
-                                                                         "missing_name",
-                                                                         "log_entry",
-                                                                         "log_status",
-                                                                         "log_size",
-                                                                         "append_position",
-                                                                         "time_status",
-                                                                         "access",
-                                                                         "seal",
-                                                                         "shared_lock",
-                                                                         "exclusive_lock",
-                                                                         "open",
-                                                                         "close",
-                                                                         "other_io",
-                                                                         "unlink",
-                                                                         "start",
-                                                                         "finish",
-                                                                         "release",
-                                                                         "space"};
+inline constexpr std::array<std::string_view, 25> kHistoryActionNames = {
+    "write",          "unconfirmed_write",
+    "sync",           "read",
+    "torn_read",      "corrupt_read",
+    "lost_read",      "missing_name",
+    "log_entry",      "log_status",
+    "log_size",       "append_position",
+    "time_status",    "access",
+    "seal",           "shared_lock",
+    "exclusive_lock", "open",
+    "close",          "other_io",
+    "unlink",         "start",
+    "finish",         "release",
+    "space"};
 
 struct HistoryEvent {
   uint32_t node = 0;

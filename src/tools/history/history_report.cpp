@@ -78,7 +78,8 @@ std::string format_history_json(const HistoryVerdict& verdict) {
   for (const HistoryWorkload workload : kHistoryClientWorkloads) {
     const HistoryWorkloadSummary& summary = verdict.workloads.at(static_cast<size_t>(workload));
     json["workloads"][get_name(workload)] = {{"write_count", summary.write_count},
-                                             {"read_count", summary.read_count}};
+                                             {"read_count", summary.read_count},
+                                             {"lost_read_count", summary.lost_read_count}};
   }
   for (const HistoryNodeSummary& node : verdict.nodes) {
     json["nodes"].push_back({{"call_count", node.call_count},

@@ -28,6 +28,7 @@ enum class HistoryRule : uint8_t {
   kUnusableOrphan,
   kLeakedSpace,
   kUnexpectedError,
+  kUnexplainedLoss,
   kTornRead,
   kCorruptRead,
   kStall,
@@ -40,7 +41,7 @@ struct HistoryRuleInfo {
 };
 
 // Indexed by HistoryRule.
-inline constexpr std::array<HistoryRuleInfo, 22> kHistoryRules = {{
+inline constexpr std::array<HistoryRuleInfo, 23> kHistoryRules = {{
     {.name = "lost_synced_write", .promise = "P1"},
     {.name = "stale_read", .promise = "P2"},
     {.name = "resurrected_value", .promise = "P2"},
@@ -59,6 +60,7 @@ inline constexpr std::array<HistoryRuleInfo, 22> kHistoryRules = {{
     {.name = "unusable_orphan", .promise = "P3"},
     {.name = "leaked_space", .promise = "P3"},
     {.name = "unexpected_error", .promise = "P5"},
+    {.name = "unexplained_loss", .promise = "P5"},
     {.name = "torn_read", .promise = "P5"},
     {.name = "corrupt_read", .promise = "P5"},
     {.name = "stall", .promise = "P5"},

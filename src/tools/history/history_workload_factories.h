@@ -20,6 +20,7 @@ std::unique_ptr<HistoryClient> make_size_client(const HistoryClientContext& cont
 // For kLock and kBarrier.
 std::unique_ptr<HistoryClient> make_file_lock_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_mapping_client(const HistoryClientContext& context);
+std::unique_ptr<HistoryClient> make_deferral_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_permission_client(const HistoryClientContext& context);
 std::unique_ptr<HistoryClient> make_seal_client(const HistoryClientContext& context);

@@ -465,6 +465,8 @@ std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& c
       return make_permission_client(context);
     case HistoryWorkload::kSeal:
       return make_seal_client(context);
+    case HistoryWorkload::kDeferral:
+      return make_deferral_client(context);
     case HistoryWorkload::kName:
       return make_name_client(context);
     case HistoryWorkload::kSize:

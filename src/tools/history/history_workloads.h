@@ -12,7 +12,8 @@ inline constexpr std::array kHistoryClientWorkloads = {
     HistoryWorkload::kOrphan,   HistoryWorkload::kLog,      HistoryWorkload::kAppend,
     HistoryWorkload::kName,     HistoryWorkload::kSize,     HistoryWorkload::kLock,
     HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,  HistoryWorkload::kGrowth,
-    HistoryWorkload::kTime,     HistoryWorkload::kSeal,     HistoryWorkload::kPermission};
+    HistoryWorkload::kTime,     HistoryWorkload::kSeal,     HistoryWorkload::kPermission,
+    HistoryWorkload::kDeferral};
 // These have a second client on each node, which changes nothing that is checked.
 inline constexpr std::array kHistoryPollingWorkloads = {
     HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize,

@@ -1,6 +1,6 @@
-"""With `-o export,writeback`, a returned rename and truncation must survive a crash.
+"""With `-o export,durability=close`, a returned rename and truncation must survive a crash.
 
---control omits `writeback`.
+--control omits `durability=close` and the obsolete `writeback`.
 """
 
 import os
@@ -13,7 +13,7 @@ IS_CONTROL = "--control" in sys.argv
 
 
 def run_test() -> int:
-    options = "export" if IS_CONTROL else "export,writeback"
+    options = "export" if IS_CONTROL else "export,writeback,durability=close"
     with Cluster(2, arguments=["-o", options, "--disk-latency", "20ms"]) as cluster:
         for name in ("source", "truncated"):
             write_file(cluster.get_path(1, name), b"data")

@@ -1,6 +1,6 @@
-"""Writes are durable after another node has moved their file out of a writeback directory.
+"""Writes are durable after another node has moved their file out of a deferring directory.
 
-All mounts have the default options, and no ancestor of the file has user.rollfs.writeback at the
+All mounts have the default options, and no ancestor of the file has user.rollfs.durability at the
 time of the writes. --control renames the file on the node of the writer.
 """
 
@@ -25,7 +25,7 @@ def run_test() -> int:
         process_group = os.getpgid(cluster.wait_until_healthy()[1]["pid"])
         for name in ("renders", "ledgers"):
             os.mkdir(cluster.get_path(0, name))
-        os.setxattr(cluster.get_path(0, "renders"), "user.rollfs.writeback", b"1")
+        os.setxattr(cluster.get_path(0, "renders"), "user.rollfs.durability", b"close")
         descriptor = os.open(cluster.get_path(1, "renders/log"), os.O_CREAT | os.O_WRONLY)
         os.write(descriptor, b"header\n")
         os.fsync(descriptor)

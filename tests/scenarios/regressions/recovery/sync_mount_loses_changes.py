@@ -44,4 +44,4 @@ def check_options(options: str) -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(lambda: max(map(check_options, ("sync", "sync,writeback"))))
+    exit_with_verdict(lambda: max(map(check_options, ("sync", "sync,writeback,durability=close"))))

@@ -1,4 +1,4 @@
-"""With `writeback`, a copy_file_range to an O_SYNC descriptor must survive a crash.
+"""With `durability=close`, a copy_file_range to an O_SYNC descriptor must survive a crash.
 
 --control writes the same data to that descriptor with pwrite.
 """
@@ -15,7 +15,7 @@ RECORD_COUNT = 5
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["-o", "writeback", "--disk-latency", "20ms"]) as cluster:
+    with Cluster(2, arguments=["-o", "durability=close", "--disk-latency", "20ms"]) as cluster:
         process_group = os.getpgid(cluster.wait_until_healthy()[1]["pid"])
         write_file(cluster.get_path(1, "source"), RECORD)
         write_file(cluster.get_path(1, "target"), b"")
