@@ -318,6 +318,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return open_files_.get_uses().check_use(id, use);
   }
 
+  Task<Result<bool>> is_immutable(InodeId id) override {
+    return and_then(inodes_.read_stat_fields(id),
+                    [](const InodeFields& fields) { return fields.is_sealed; });
+  }
+
   // During the conversion, a member can still write without raising the version.
   Task<Result<std::optional<uint32_t>>> read_data_version(InodeId id) override {
     if (!volume_.has_format_2() || volume_.superblock.is_converting) {

@@ -335,6 +335,8 @@ class Filesystem {
   // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
   // caller counts its use in KernelCache::get_open_counts() before it suspends.
   virtual Task<Result<>> check_use(InodeId /*id*/, ExclusiveUse /*use*/) { co_return {}; }
+  // Yields true if neither the data nor the size of the regular file can ever change again.
+  virtual Task<Result<bool>> is_immutable(InodeId /*id*/) { return false; }
   // Yields a number that each change of the data raises, or nothing before disk format 2.
   virtual Task<Result<std::optional<uint32_t>>> read_data_version(InodeId /*id*/) {
     co_return std::nullopt;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kNarrowingTimeout = 20ms;
+constexpr Duration kSettlingTimeout = 1s;
+constexpr SnapshotSection kImmutableSection{"fuse.immutable_files"};
 // Exceeds what other nodes append while stop() runs.
 constexpr uint64_t kFinalSizeIncrement = kGiB;
 
@@ -44,7 +46,9 @@ Task<> OpenFileTracker::stop() {
   for (const InodeId id : list_open_files()) {
     const KernelInodeId inode = table_.find_inode(id);
     const uint64_t max_size = std::min(sizes_.get_state(inode).get_bounds().max, kMaxFileSize);
-    sizes.emplace_back(inode, max_size + kFinalSizeIncrement);
+    if (!table_.get_inode(inode).is_immutable) {
+      sizes.emplace_back(inode, max_size + kFinalSizeIncrement);
+    }
   }
   const std::shared_ptr<WorkerThreads::Job> job =
       services_.threads.start_job([channel = services_.channel, sizes] {
@@ -138,7 +142,14 @@ Task<Result<>> OpenFileTracker::prepare_request(Request& request) {
 Task<Result<>> OpenFileTracker::prepare_open(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const std::optional<ExclusiveUse> use = get_file_use(get_open_flags(request));
-  return and_then(use ? filesystem_->check_use(table_.get_inode(inode).id, *use) : Result<>(),
+  const InodeId id = table_.get_inode(inode).id;
+  const auto check_use = [this, &request, id, use](bool is_immutable) -> Task<Result<>> {
+    request.has_immutable_file = is_immutable;
+    return use ? filesystem_->check_use(id, *use) : Result<>();
+  };
+  const bool is_known = request.has_immutable_file || use == ExclusiveUse::kWrite;
+  return and_then(is_known ? check_use(request.has_immutable_file)
+                           : and_then(filesystem_->is_immutable(id), check_use),
                   [this, &request, inode, use] {
                     begin_open(request, inode);
                     if (use == ExclusiveUse::kExecute) {
@@ -218,6 +229,31 @@ Task<> OpenFileTracker::wait_for_unguarded_callers(KernelInodeId inode, ReplyTra
   sizes_.change_state(inode, &CachedSize::finish_unguarded_callers);
 }
 
+bool OpenFileTracker::opens_new_immutable_file(const Request& request) const {
+  return request.has_immutable_file && request.opened_inode != 0 &&
+         !table_.get_inode(request.opened_inode).is_immutable;
+}
+
+// The pages can be from before a rejoin. So can a writable descriptor, whose mapping could store to
+// them.
+Task<Result<>> OpenFileTracker::settle_immutable_file(KernelInodeId inode) {
+  const std::optional<uint64_t> size =
+      CO_TRY(co_await filesystem_->watch_size(table_.get_inode(inode).id));
+  CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
+  const auto is_settled = [&] {
+    const CachedSize& state = sizes_.get_state(inode);
+    return !size || (state.is_exact(*size) && !state.may_zero_data(*size) && state.can_send_size());
+  };
+  if (!is_settled()) {
+    co_await sizes_.wait_for_callers(inode, services_.loop.get_time() + kSettlingTimeout);
+  }
+  co_await services_.pages.invalidate_pages(inode);
+  if (is_settled() && descriptors_.get_counts(inode).writable == 0) {
+    table_.mark_immutable(inode);
+  }
+  co_return {};
+}
+
 bool OpenFileTracker::may_load_mapped_library(const Request& request) const {
   const KernelInodeId inode = request.header.nodeid;
   return request.header.opcode == FUSE_OPEN && services_.pages.has_pages(inode) &&
@@ -234,7 +270,7 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
     }
   }
   if (has_unguarded_caller(request) || must_wait_for_copy(request) ||
-      may_load_mapped_library(request)) {
+      opens_new_immutable_file(request) || may_load_mapped_library(request)) {
     return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
@@ -250,8 +286,10 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, ReplyTr
     co_await wait_for_copy(request);
   }
   if (request.header.opcode == FUSE_OPEN) {
-    if (may_load_mapped_library(request) &&
-        co_await is_called_by_loader(services_.threads, request)) {
+    if (opens_new_immutable_file(request)) {
+      std::ignore = co_await settle_immutable_file(request.opened_inode);
+    } else if (may_load_mapped_library(request) &&
+               co_await is_called_by_loader(services_.threads, request)) {
       enable_page_cache(reply);
     }
     co_return;
@@ -269,7 +307,8 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply, KernelInodeI
   if (const KernelInodeId inode = std::exchange(request.opened_inode, 0)) {
     descriptors_.confirm_open(inode);
     if (request.header.opcode == FUSE_OPEN &&
-        get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute) {
+        (table_.get_inode(inode).is_immutable ||
+         get_file_use(get_open_flags(request)) == ExclusiveUse::kExecute)) {
       enable_page_cache(reply);
     }
   }
@@ -383,7 +422,27 @@ void OpenFileTracker::recover_files() {
   inflater_.recover_files();
 }
 
+void OpenFileTracker::save_state(SnapshotWriter& writer) const {
+  descriptors_.save_state(writer);
+  std::vector<KernelInodeId> immutable_inodes;
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    if (table_.get_inode(inode).is_immutable) {
+      immutable_inodes.push_back(inode);
+    }
+  }
+  if (!immutable_inodes.empty()) {
+    writer.write_section(kImmutableSection, [&] { writer.write(immutable_inodes); });
+  }
+}
+
 void OpenFileTracker::restore_state(SnapshotReader& reader) {
+  reader.read_section(kImmutableSection, [&] {
+    for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
+      if (reader.require(inode < table_.get_id_limit(), "an immutable inode is unknown")) {
+        table_.mark_immutable(inode);
+      }
+    }
+  });
   descriptors_.restore_state(reader);
   inherit_files();
 }

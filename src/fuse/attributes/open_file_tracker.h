@@ -57,12 +57,15 @@ class OpenFileTracker {
   void restore_counts(KernelInodeId inode, OpenCounts counts);
   // Call it after a crash, once all counts are restored.
   void recover_files();
-  void save_state(SnapshotWriter& writer) const { descriptors_.save_state(writer); }
+  void save_state(SnapshotWriter& writer) const;
   void restore_state(SnapshotReader& reader);
 
  private:
   Task<Result<>> prepare_open(Request& request);
   Task<Result<>> prepare_truncation(Request& request);
+  [[nodiscard]] bool opens_new_immutable_file(const Request& request) const;
+  // Sets KernelInode::is_immutable, unless the kernel's caches do not settle in time.
+  Task<Result<>> settle_immutable_file(KernelInodeId inode);
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);

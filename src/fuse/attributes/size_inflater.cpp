@@ -47,7 +47,7 @@ std::vector<KernelInodeId> SizeInflater::list_readable_inodes() const {
   for (const InodeId id : descriptors_.list_open_files()) {
     const KernelInodeId inode = services_.table.find_inode(id);
     if (const OpenCounts counts = descriptors_.get_counts(inode);
-        counts.total > counts.write_only) {
+        counts.total > counts.write_only && !services_.table.get_inode(inode).is_immutable) {
       inodes.push_back(inode);
     }
   }
@@ -83,7 +83,7 @@ Task<Result<>> SizeInflater::inflate_size(KernelInodeId inode,
   if (!is_locked()) {
     co_await sizes_.wait_for_locked_call(inode, deadline);  // An lseek() can have yet to read it.
   }
-  if (!sizes_.get_state(inode).has_reader()) {
+  if (!sizes_.get_state(inode).has_reader() || services_.table.get_inode(inode).is_immutable) {
     co_return {};
   }
   count_probe("fuse.size_inflated");

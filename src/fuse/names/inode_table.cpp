@@ -106,6 +106,10 @@ void InodeTable::release_ids(std::span<const KernelInodeId> inodes) {
   }
 }
 
+void InodeTable::mark_immutable(KernelInodeId inode) {
+  get_inode(inode).is_immutable = record_.get_inode(inode).is_immutable = true;
+}
+
 void InodeTable::mark_freed(KernelInodeId inode) {
   // A file whose creation was lost can have a successor with the same InodeId.
   if (const InodeId id = get_inode(inode).id; find_inode(id) == inode) {
@@ -274,6 +278,7 @@ void InodeTable::publish_inode(KernelInodeId inode) {
   RecordedInode& recorded = record_.get_inode(inode);
   recorded.id = state.id;
   recorded.is_directory = state.is_directory;
+  recorded.is_immutable = state.is_immutable;
   recorded.next_handle_number = state.next_handle_number;
   order_stores();
   recorded.lookup_count = state.lookup_count;
@@ -311,7 +316,8 @@ void InodeTable::recover_state(RecoveryMemory& memory) {
                        .next_handle_number = recorded.next_handle_number,
                        .needs_flush = true,
                        .is_directory = recorded.is_directory,
-                       .has_cached_attributes = true});
+                       .has_cached_attributes = true,
+                       .is_immutable = recorded.is_immutable});
     non_directory_count_ += recorded.is_directory ? 0 : 1;
     if (!recorded.is_freed) {
       inodes_by_id_.emplace(recorded.id, inode);

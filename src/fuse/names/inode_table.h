@@ -51,6 +51,9 @@ struct KernelInode {
   bool is_directory = false;
   bool has_reference = false;  // The table holds one reference in the attached filesystem.
   bool has_cached_attributes = false;
+  // The kernel has the final size of the file, and no page with other than its final data. Nothing
+  // invalidates those pages, and new descriptors use them for read() too.
+  bool is_immutable = false;
   bool is_recently_used = false;
   bool may_have_synchronous_descriptor = true;  // Not part of the handover state.
   bool is_unlinked =
@@ -99,6 +102,7 @@ class InodeTable {
   void release_ids(std::span<const KernelInodeId> inodes);
   // Makes find_inode() ignore `inode`, whose file no longer exists.
   void mark_freed(KernelInodeId inode);
+  void mark_immutable(KernelInodeId inode);
   // Makes the descriptors fail that are open now.
   void record_loss(KernelInodeId inode);
 

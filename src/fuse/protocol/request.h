@@ -60,6 +60,8 @@ struct Request {
   uint64_t truncation_count = 0;
   bool has_size_pin = false;
   bool has_waited_for_size = false;
+  // An OPEN has found its file to be immutable, or KernelInode::is_immutable held at the arrival.
+  bool has_immutable_file = false;
   // The job of the MountWorker that has caused the request, which can concern another inode.
   std::optional<WorkerJobKey> worker_job;
 
@@ -117,8 +119,9 @@ struct Request {
   }
 
   // True for the GETATTR of an lseek(), as opposed to that of a stat() or a permission check.
+  // A cached read() of an immutable file sends the same request, without the lock of the inode.
   [[nodiscard]] bool is_size_query() const {
-    return header.opcode == FUSE_GETATTR &&
+    return header.opcode == FUSE_GETATTR && !has_immutable_file &&
            (get_argument<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
   }
 };

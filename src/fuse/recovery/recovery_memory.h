@@ -29,6 +29,7 @@ struct RecordedInode {
   // These are true for at least as long as a crash would lose what a call has acknowledged.
   bool has_unwritten_data;
   bool has_unwritten_stores;
+  bool is_immutable;
 
   [[nodiscard]] bool has_volatile_changes() const {
     return has_unwritten_data || has_unwritten_stores;

@@ -3,7 +3,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/mapping/program_pages.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/continuation.h"
 
@@ -23,10 +22,12 @@ Task<> KernelSession::run_request(PendingRequest& request) {
 }
 
 Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
-  // Root can remount a snapshot read-write, and write-backs bypass the change policy.
-  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail &&
-      (request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
-    return make_error(EROFS);
+  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail) {
+    // Root can remount a snapshot read-write, and write-backs bypass the change policy.
+    if ((request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
+      return make_error(EROFS);
+    }
+    request.has_immutable_file = true;
   }
   const auto inspect_kernel_cache = [this, &request]() -> Task<Result<>> {
     return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();
@@ -239,7 +240,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     state.may_have_synchronous_descriptor &= state.open_count++ > 0;
     state.may_have_synchronous_descriptor |= (flags & O_DSYNC) != 0;  // O_SYNC includes this bit.
     writable_pages_.add_descriptor(inode, flags, request.header.pid);
-  } else if (request.is_page_read()) {
+  } else if (request.is_page_read() && !table_.get_inode(inode).is_immutable) {
     shared_state_.inodes_with_pages.insert(inode);
     futexes_.record_page_read(inode);
     writable_pages_.record_page_read(request, get_total_size(result->data));
@@ -250,11 +251,6 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     result->max_attribute_duration = 0s;
   }
   open_files_.correct_reply(request, *result, inode);
-  // No write can tear a cached read of a snapshot.
-  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail &&
-      !supports_shared_mappings(init_responder_.get_protocol().value())) {
-    enable_page_cache(*result);
-  }
   pages_.end_request(request);
   mapped_reads_.record_reply(request);
   recorder_.record_reply(request, entry_inode);

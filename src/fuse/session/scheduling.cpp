@@ -42,6 +42,7 @@ void KernelSession::submit_request(PendingRequest& request) {
   if (!request.is_resent()) {  // fuse_resend() puts those before all others.
     table_.get_record().erase_inherited_changes();
   }
+  request.has_immutable_file = table_.get_inode(request.header.nodeid).is_immutable;
   pages_.begin_request(request);
   sizes_.begin_request(request);
   scheduler_.submit_request(request);
