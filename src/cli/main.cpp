@@ -18,6 +18,7 @@
 #include "cli/node_command.h"
 #include "cli/quota_command.h"
 #include "cli/scrub_command.h"
+#include "cli/seal_command.h"
 #include "cli/secret_command.h"
 #include "cli/settings_commands.h"
 #include "cli/status_command.h"
@@ -62,6 +63,7 @@ int main(int argument_count, char** arguments) {
   add_monitor_commands(app, action);
   add_usage_command(app, action);
   add_quota_command(app, action);
+  add_seal_command(app, action);
   add_settings_commands(app, action);
   add_freeze_commands(app, action);
   add_upgrade_command(app, action);

@@ -6,6 +6,7 @@
 #include "fs/operations/handle_operations.h"
 #include "fs/operations/interrupted_calls.h"
 #include "fs/operations/rename_operations.h"
+#include "fs/operations/seal_operations.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
 #include "fs/quota/quota_service.h"
@@ -121,6 +122,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> stop() override {
     is_running_ = false;
     quota_service_.stop();
+    co_await seals_.wait_for_seals();
     co_await scrubber_.stop();
     co_await damage_monitor_.stop();
     co_await write_server_.pause_until(TimePoint::max());
@@ -162,6 +164,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> flush_data() override {
+    co_await seals_.wait_for_seals();
     co_await write_server_.pause_until(volume_.get_loop().get_time() + kHandoverPause);
     std::vector<Task<Result<>>> flushes;
     for (const std::shared_ptr<Inode>& inode : inodes_.list_inodes_with_unwritten_data()) {
@@ -354,6 +357,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return inode && inode->get_fields().link_count == 0 && references_.is_only_holder(id);
   }
 
+  void record_writable_close(InodeId id) override { seals_.start_sealing(id); }
+
   void record_close(InodeId id) override {
     open_files_.record_close(id);
     files_.get_deferred_writes().handle_last_close(id);
@@ -395,6 +400,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return Result<>();
     }
     return xattrs_.change_xattr(id, std::move(change));
+  }
+
+  Task<Result<SealState>> read_seal(InodeId id) override { return seals_.read_seal(id); }
+
+  Task<Result<>> change_seal(InodeId id, const SealChange& change) override {
+    return is_applied(change.receipt) ? Result<>() : seals_.change_seal(id, change);
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
@@ -618,6 +629,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                               watcher_, pending_, losses_,      deferred_creations_,
                               quotas_};
   QuotaService quota_service_{services_};
+  SealOperations seals_{services_};
   SharedMemoryRecovery shared_memory_{services_};
   RecordConverter converter_{services_, system_files_};
   CacheBudget budget_;

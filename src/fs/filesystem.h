@@ -118,6 +118,18 @@ struct XattrChange {
   ChangeReceipt* receipt = nullptr;
 };
 
+enum class SealState : uint8_t {
+  kNone,
+  kOnClose,  // The last writable close seals the file, or each new file of the directory.
+  kSealed,   // Each change of the data or the size fails with EPERM. Irreversible.
+};
+
+struct SealChange {
+  SealState state = SealState::kSealed;
+  OwnerCheck check_owner;
+  ChangeReceipt* receipt = nullptr;
+};
+
 struct WriteOptions {
   bool is_append = false;  // Writes at the end of the file instead of at the offset.
   EndCheck end_check = EndCheck::kNone;
@@ -268,6 +280,8 @@ class KernelCache {
 
   [[nodiscard]] virtual OpenCounts get_open_counts(InodeId /*id*/) const { return {}; }
   [[nodiscard]] virtual std::vector<InodeId> list_open_files() const { return {}; }
+  // True if the file has lost data on this node, which its inode may not show yet.
+  [[nodiscard]] virtual bool has_unreported_loss(InodeId /*id*/) const { return false; }
   // Returns when the cached size of the open file is at least `size`, and with `may_have_shrunk`
   // at most the real one. Calls of the filesystem must be able to run meanwhile.
   virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {
@@ -332,8 +346,9 @@ class Filesystem {
   virtual void drop_references(InodeId id, uint64_t count) = 0;
   // A hint that the caller has finished the permission check of an open.
   virtual void record_open(InodeId /*id*/) {}
-  // Fails with ETXTBSY if another node has the file open for the other use. After a success, the
-  // caller counts its use in KernelCache::get_open_counts() before it suspends.
+  // Fails with ETXTBSY if another node has the file open for the other use, and with EPERM for a
+  // write to a sealed file. After a success, the caller counts its use in
+  // KernelCache::get_open_counts() before it suspends.
   virtual Task<Result<>> check_use(InodeId /*id*/, ExclusiveUse /*use*/) { co_return {}; }
   // Yields true if neither the data nor the size of the regular file can ever change again.
   virtual Task<Result<bool>> is_immutable(InodeId /*id*/) { return false; }
@@ -357,6 +372,8 @@ class Filesystem {
   [[nodiscard]] virtual bool is_private_file(InodeId /*id*/) const { return false; }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
+  // Follows the close of the last writable descriptor of the file on this node.
+  virtual void record_writable_close(InodeId /*id*/) {}
   // Precedes the reply to each close. After true, that reply must follow finish_close().
   [[nodiscard]] virtual bool prepare_close(InodeId /*id*/) { return false; }
   // Commits the deferred changes. If the new file was taken for a scratch file, makes other nodes
@@ -373,6 +390,12 @@ class Filesystem {
   // The access ACL and the permission bits of the mode follow each other. A change of the data or
   // the owner of a file removes security.capability.
   virtual Task<Result<>> change_xattr(InodeId id, XattrChange change) = 0;
+  virtual Task<Result<SealState>> read_seal(InodeId /*id*/) { return SealState::kNone; }
+  // Needs format 2. Fails with ETXTBSY while any node has the file open for writing, and with EIO
+  // if rename() would.
+  virtual Task<Result<>> change_seal(InodeId /*id*/, const SealChange& /*change*/) {
+    return make_error(EOPNOTSUPP);
+  }
 
   virtual Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) = 0;
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.

@@ -29,9 +29,13 @@ Task<Result<>> OpenFileModel::open_descriptor(Filesystem& filesystem, InodeId id
 }
 
 void OpenFileModel::close_descriptors(Filesystem* filesystem, InodeId id) {
+  const bool was_writable = get_open_counts(id).writable > 0;
   files_.erase(id);
   if (filesystem != nullptr) {
     filesystem->record_close(id);
+    if (was_writable) {
+      filesystem->record_writable_close(id);
+    }
   }
 }
 

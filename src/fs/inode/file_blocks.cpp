@@ -124,7 +124,7 @@ bool FileData::try_append_in_cache(const LockedInode& inode, uint64_t offset, By
                                    const WriteOptions& options) {
   const InodeFields& fields = inode->get_fields();
   const uint64_t size = round_up(data.size(), kBlockSize);
-  const bool is_only_in_cache = is_private(*inode) && S_ISREG(fields.mode) &&
+  const bool is_only_in_cache = is_private(*inode) && inode->check_writable() &&
                                 fields.block_count == 0 && !fields.has_extents_past_end &&
                                 !fields.has_unfinished_hole() && !inode->hole_reservation &&
                                 inode->xattrs.is_empty();

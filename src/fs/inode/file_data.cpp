@@ -40,14 +40,6 @@ uint64_t count_write_back_nodes(const Inode& inode, const Superblock& superblock
              : ExtentTree::count_max_added_nodes(dirty_count, mapped_count);
 }
 
-Result<> check_has_data(const Inode& inode) {
-  const uint32_t mode = inode.get_fields().mode;
-  if (S_ISREG(mode)) {
-    return {};
-  }
-  return make_error(S_ISDIR(mode) ? EISDIR : EINVAL);
-}
-
 }  // namespace
 
 FileData::FileData(Volume& volume, SlotTable& table, SpaceManager& space, DataCache& cache,
@@ -364,7 +356,7 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
 Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,
                                          WriteOptions options,
                                          std::optional<InPlaceOverwrite>* overwrite) {
-  CO_TRY(check_has_data(inode));
+  CO_TRY(inode.check_writable());
   if (options.is_append) {
     offset = inode.get_fields().size;
   }
@@ -508,7 +500,7 @@ Task<Result<>> FileData::discard_dirty_data(InodeId id) {
 }
 
 Task<Result<InPlaceOverwrite>> FileData::resize(Inode& inode, uint64_t size) {
-  CO_TRY(check_has_data(inode));
+  CO_TRY(inode.check_writable());
   if (size > kMaxFileSize) {
     co_return make_error(EFBIG);
   }

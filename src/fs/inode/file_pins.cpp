@@ -43,7 +43,8 @@ void FileData::unpin_file(InodeId id) {
 Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
   // SharedMemoryRecovery handles the failure of an owner.
-  if (!inode || !volume_.has_format_2() || inode->get_fields().owners != SharedMemoryOwners{}) {
+  if (!inode || inode->get_fields().is_sealed || !volume_.has_format_2() ||
+      inode->get_fields().owners != SharedMemoryOwners{}) {
     co_return {};
   }
   if (!inode->own_write_intent) {

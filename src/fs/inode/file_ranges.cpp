@@ -94,8 +94,9 @@ Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget ta
 
 Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  if (!S_ISREG(inode->get_fields().mode) || change.size == 0) {
-    co_return make_error(inode->is_directory() ? EISDIR : EINVAL);
+  CO_TRY(inode->check_writable());
+  if (change.size == 0) {
+    co_return make_error(EINVAL);
   }
   if (change.size > kMaxFileSize || change.offset > kMaxFileSize - change.size) {
     co_return make_error(EFBIG);

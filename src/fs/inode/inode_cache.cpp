@@ -78,7 +78,15 @@ void Inode::end_deferral() {
   }
 }
 
+Result<> Inode::check_writable() const {
+  if (!S_ISREG(fields_.mode)) {
+    return make_error(is_directory() ? EISDIR : EINVAL);
+  }
+  return fields_.is_sealed ? make_error(EPERM) : Result<>();
+}
+
 void Inode::raise_data_version() {
+  CHECK(!fields_.is_sealed);
   if (volume_.has_format_2() || fields_.has_format_2) {
     ++modify_fields().data_version;
   }

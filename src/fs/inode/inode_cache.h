@@ -104,6 +104,8 @@ class Inode : public Serializable {
   [[nodiscard]] bool may_have_durable_intent() const {
     return deferral.has_intent || !volume_.log.is_durable(deferral.intent_mark);
   }
+  // Precedes each change of the data, the size or the allocated blocks.
+  [[nodiscard]] Result<> check_writable() const;
   // Call it with each change of the data or the size.
   void raise_data_version();
   // Passes a change of the owners or of the blocks, also the reserved ones, to the quota ledger.

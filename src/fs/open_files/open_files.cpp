@@ -29,6 +29,7 @@ OpenFiles::OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes,
                      ReferenceTable& references)
     : volume_(volume),
       transport_(transport),
+      inodes_(inodes),
       references_(references),
       client_(volume, transport),
       sizes_(volume, inodes, relay_),
@@ -99,6 +100,7 @@ Task<> OpenFiles::restore_file(InodeId id) {
 }
 
 void OpenFiles::start_restoring(const std::vector<InodeId>& files) {
+  std::ranges::for_each(files, [this](InodeId id) { uses_.add_seal_candidate(id); });
   std::ranges::copy_if(files, std::inserter(queued_files_, queued_files_.end()),
                        [this](InodeId id) { return is_open(id); });
   while (restore_tasks_.get_task_count() < std::min(queued_files_.size(), kMaxRestoreTaskCount)) {
@@ -138,6 +140,10 @@ Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode t
   }
   if (target_mode == LockMode::kProtectedRead && !uses_.has_use_against_mode(*id)) {
     co_return {};
+  }
+  if (const std::shared_ptr<Inode> inode = inodes_.find(number);
+      inode && inode->get_fields().seals_on_close) {
+    uses_.add_seal_candidate(*id);
   }
   sizes_.start_tracking(*id);
   co_return co_await watches_.watch_lock(LockType::kInode, *id);

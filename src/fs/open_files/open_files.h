@@ -52,6 +52,7 @@ class OpenFiles {
 
   Volume& volume_;
   Transport& transport_;
+  InodeCache& inodes_;
   ReferenceTable& references_;
   WatcherClient client_;
   SizeRelay relay_{volume_, transport_, client_};

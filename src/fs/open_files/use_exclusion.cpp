@@ -49,7 +49,13 @@ Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
   const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
   co_await volume_.locks.get_ranges().register_lock(make_lock_name(LockType::kInode, id.number));
   const WatcherList inode_watchers = inode_guard.get_watchers();
-  inode_guard = {};
+  if (use == ExclusiveUse::kExecute) {
+    inode_guard = {};  // A writer keeps it, so that no seal precedes its count.
+  } else if (fields.is_sealed) {
+    co_return make_error(EPERM);
+  } else if (fields.seals_on_close) {
+    seal_candidates_.insert(id);
+  }
   if (!is_executable(fields)) {
     if (use == ExclusiveUse::kExecute) {
       co_return make_error(EACCES);  // The mode has changed since the check of the kernel.
@@ -85,6 +91,17 @@ Task<Result<>> UseExclusion::restore_uses(InodeId id) {
     const LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kExecution, id.number, mode));
   }
   co_return {};
+}
+
+Task<bool> UseExclusion::has_remote_writer(const LockedInode& inode) {
+  return client_.send_request(UseQuery{inode->get_id(), ExclusiveUse::kWrite},
+                              inode.guard.get_watchers());
+}
+
+void UseExclusion::add_seal_candidate(InodeId id) {
+  if (has_use(id, ExclusiveUse::kWrite)) {
+    seal_candidates_.insert(id);
+  }
 }
 
 Task<bool> UseExclusion::answer_query(UseQuery query) {

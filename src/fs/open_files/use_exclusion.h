@@ -1,4 +1,5 @@
-// Keeps a file from being executed on one node while another has it open for writing (ETXTBSY).
+// Keeps a file from being executed or sealed on one node while another has it open for writing
+// (ETXTBSY).
 #pragma once
 
 #include "fs/inode/reference_table.h"
@@ -24,6 +25,11 @@ class UseExclusion : private LockHooks {
   // watch the kInode lock before it lowers it to PR, since it may have changed the mode itself.
   // Either use counts if the inode is not cached, as after a live upgrade.
   [[nodiscard]] bool has_use_against_mode(InodeId id) const;
+  // `inode` is locked in EX, which excludes new writers.
+  Task<bool> has_remote_writer(const LockedInode& inode);
+  // A candidate may have InodeFields::seals_on_close. The close of any other file takes no lock.
+  void add_seal_candidate(InodeId id);
+  bool take_seal_candidate(InodeId id) { return seal_candidates_.erase(id) > 0; }
 
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
@@ -35,6 +41,7 @@ class UseExclusion : private LockHooks {
   ReferenceTable& references_;
   WatchSet& watches_;
   WatcherClient& client_;
+  std::set<InodeId> seal_candidates_;
 };
 
 }  // namespace rollfs

@@ -45,6 +45,9 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
                                                     std::optional<Timestamp> failure_time) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
+  if (fields.is_sealed) {  // A write intent would have prevented the seal, so the stores are later.
+    co_return {};
+  }
   if (!failure_time || volume_.has_format_2()) {
     // In the other cases, a truncation or an fsync has replaced the write intent.
     if (!failure_time || inode->has_abandoned_write_intent() ||

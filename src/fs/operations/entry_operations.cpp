@@ -164,27 +164,30 @@ struct Inheritance {
   Xattrs acls;
   uint32_t project_id = 0;
   QuotaCharge charge;
+  bool seals_on_close = false;
 };
 
 // Authorizes `file`, and applies what it inherits from `parent` to its mode and group.
 Task<Result<Inheritance>> inherit_from_parent(const NamespaceServices& services, InodeId parent,
                                               NewFile& file) {
-  return and_then(lock_parent(services, parent),
-                  [&services, &file](LockedInode&& locked) -> Result<Inheritance> {
-                    const LockedInode inode = std::move(locked);
-                    file.mode &= ~TRY(run_name_check(
-                        file.check_name, get_access_rules(services.volume, *inode), nullptr));
-                    if ((inode->get_fields().mode & S_ISGID) != 0) {
-                      file.group_id = inode->get_fields().group_id;
-                      file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
-                    }
-                    Xattrs acls = inherit_permissions(*inode, file);
-                    const uint32_t project_id = inode->get_fields().project_id;
-                    return Inheritance{std::move(acls),
-                                       project_id,
-                                       {{file.user_id, file.group_id, project_id},
-                                        {S_ISLNK(file.mode) ? 1 : 0, 1}}};
-                  });
+  return and_then(
+      lock_parent(services, parent),
+      [&services, &file](LockedInode&& locked) -> Result<Inheritance> {
+        const LockedInode inode = std::move(locked);
+        file.mode &= ~TRY(
+            run_name_check(file.check_name, get_access_rules(services.volume, *inode), nullptr));
+        if ((inode->get_fields().mode & S_ISGID) != 0) {
+          file.group_id = inode->get_fields().group_id;
+          file.mode |= S_ISDIR(file.mode) ? S_ISGID : 0;
+        }
+        Xattrs acls = inherit_permissions(*inode, file);
+        const uint32_t project_id = inode->get_fields().project_id;
+        return Inheritance{
+            std::move(acls),
+            project_id,
+            {{file.user_id, file.group_id, project_id}, {S_ISLNK(file.mode) ? 1 : 0, 1}},
+            inode->get_fields().seals_on_close && (S_ISREG(file.mode) || S_ISDIR(file.mode))};
+      });
 }
 
 InodeFields make_fields(const Volume& volume, const NewFile& file) {
@@ -231,6 +234,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
 
   InodeFields fields = make_fields(services.volume, file);
   fields.project_id = inherited.project_id;
+  fields.seals_on_close = inherited.seals_on_close;
   const InodeId id{prepared.record.get_number(), fields.generation};
   record_logged_change(services.volume, file.receipt, id);
   if (is_directory) {
@@ -340,6 +344,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 
   InodeFields fields = make_fields(services.volume, file);
   fields.project_id = inherited.project_id;
+  fields.seals_on_close = inherited.seals_on_close;
   fields.link_count = 0;
   fields.is_temporary = services.volume.has_format_2();
   const std::shared_ptr<Inode> inode =

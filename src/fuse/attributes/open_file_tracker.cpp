@@ -365,6 +365,10 @@ void OpenFileTracker::cancel_open(Request& request) {
 void OpenFileTracker::record_release(KernelInodeId inode, uint32_t flags) {
   descriptors_.record_release(inode, flags);
   record_close(inode);
+  if (filesystem_ != nullptr && get_file_use(flags) == ExclusiveUse::kWrite &&
+      descriptors_.get_counts(inode).writable == 0 && table_.get_inode(inode).has_reference) {
+    filesystem_->record_writable_close(table_.get_inode(inode).id);
+  }
 }
 
 void OpenFileTracker::record_close(KernelInodeId inode) {

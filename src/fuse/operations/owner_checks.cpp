@@ -3,6 +3,8 @@
 #include <linux/capability.h>
 #include <sys/stat.h>
 
+#include "base/seal_xattr.h"
+
 namespace rollfs {
 namespace {
 
@@ -43,10 +45,11 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
 
 Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const Permissions& file) {
   const bool is_sticky_directory = S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0;
-  if (!is_acl_name(name) && may_miss_sticky_bit_) {
+  const bool is_seal = name == kSealXattr;  // The kernel checks nothing for it.
+  if (is_seal || (!is_acl_name(name) && may_miss_sticky_bit_)) {
     has_known_ownership_ = is_checked_under_lock_ = false;
   }
-  if ((is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
+  if ((is_seal || is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
       !may_act_as_owner(file)) {
     return make_error(get_refusal_code(EPERM));
   }

@@ -2,6 +2,7 @@
 #include <sys/uio.h>
 #include <sys/xattr.h>
 
+#include "base/seal_xattr.h"
 #include "format/acl.h"
 #include "format/xattrs.h"
 #include "fuse/operations/operations.h"
@@ -39,6 +40,16 @@ std::optional<bool> is_querying_acl(uint32_t thread_id) {
   return read_call_phase(thread_id) != CallPhase::kPathWalk;
 }
 
+Result<SealState> parse_seal_state(const std::optional<std::string>& value) {
+  if (!value) {
+    return SealState::kNone;
+  }
+  if (value != kSealedValue && value != kSealOnCloseValue) {
+    return make_error(EINVAL);
+  }
+  return value == kSealedValue ? SealState::kSealed : SealState::kOnClose;
+}
+
 // A `capacity` of 0 asks for the size of `text`.
 Result<Reply> make_xattr_reply(std::string_view text, uint32_t capacity) {
   if (capacity == 0) {
@@ -56,6 +67,15 @@ Task<Result<Reply>> Operations::get_xattr(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_getxattr_in>();
   const std::string_view name = arguments.read_string();
+  if (name == kSealXattr) {
+    const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+    const SealState state = CO_TRY(co_await filesystem_.read_seal(id));
+    if (state == SealState::kNone) {
+      co_return make_error(ENODATA);
+    }
+    co_return make_xattr_reply(state == SealState::kSealed ? kSealedValue : kSealOnCloseValue,
+                               input.size);
+  }
   if (!is_valid_xattr_name(name) || (is_acl_name(name) && !has_acls_)) {
     co_return make_error(EOPNOTSUPP);
   }
@@ -164,7 +184,12 @@ Task<Result<Reply>> Operations::change_xattr(const Request& request, XattrChange
       &OwnerChecker::check_xattr_change,
       OwnerChecker(request.header, get_tracker(request.header.nodeid)), change.name);
   change.receipt = get_receipt(request);
-  CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
+  if (change.name == kSealXattr) {
+    const SealState state = CO_TRY(parse_seal_state(change.value));
+    CO_TRY(co_await filesystem_.change_seal(id, {state, change.check_owner, change.receipt}));
+  } else {
+    CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
+  }
   co_return Reply{};
 }
 

@@ -53,6 +53,10 @@ std::vector<InodeId> KernelSession::list_open_files() const {
   return open_files_.list_open_files();
 }
 
+bool KernelSession::has_unreported_loss(InodeId id) const {
+  return !store_errors_.check_publication(id);
+}
+
 Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
   return open_files_.update_size(id, size, may_have_shrunk);
 }
