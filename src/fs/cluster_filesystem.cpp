@@ -504,7 +504,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> pin_size(InodeId id) override { return files_.pin_size(id); }
   void unpin_file(InodeId id) override { files_.unpin_file(id); }
 
-  Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size) override {
+  Task<Result<bool>> reserve_range(InodeId id, uint64_t offset, uint64_t size) override {
     return files_.reserve_range(id, offset, size);
   }
 

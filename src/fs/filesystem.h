@@ -447,9 +447,9 @@ class Filesystem {
   // Like pin_file(), but other nodes can read the file, and local changes can have to wait.
   virtual Task<Result<>> pin_size(InodeId /*id*/) { co_return {}; }
   // Ensures that no write to that range of a pinned file fails with ENOSPC, until release_range()
-  // or unpin_file().
-  virtual Task<Result<>> reserve_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {
-    co_return {};
+  // or unpin_file(). Yields false if that takes no space.
+  virtual Task<Result<bool>> reserve_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {
+    co_return true;
   }
   virtual void release_range(InodeId /*id*/, uint64_t /*offset*/, uint64_t /*size*/) {}
   // Records in a pinned file whether a local process is writing a transaction that it will publish

@@ -68,7 +68,7 @@ class FileData : private LockHooks {
   void unpin_file(InodeId id);
   Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag);
   [[nodiscard]] bool is_pinned(InodeId id) const { return pins_.contains(id); }
-  Task<Result<>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
+  Task<Result<bool>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
 
   // See Filesystem. Defined in file_stores.cpp.

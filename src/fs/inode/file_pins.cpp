@@ -86,7 +86,7 @@ void FileData::handle_conflict(LockName name, LockMode /*requested_mode*/) {
   }
 }
 
-Task<Result<>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t size) {
+Task<Result<bool>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t size) {
   // Most ranges have no hole, and their faults need not exclude each other.
   for (const LockMode mode : {LockMode::kProtectedRead, LockMode::kExclusive}) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, mode));
@@ -94,7 +94,7 @@ Task<Result<>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t siz
     const uint64_t end =
         divide_rounding_up(std::min(offset + size, inode->get_fields().size), kBlockSize);
     if (begin >= end) {
-      break;
+      co_return false;
     }
     if (mode == LockMode::kExclusive) {
       CO_TRY(co_await reserve_blocks(*inode, begin, end));
@@ -105,11 +105,11 @@ Task<Result<>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t siz
                !volume_.superblock.has_shared_blocks) {
       CO_TRY(co_await inode->extents.load(begin, end));
       if (inspect_blocks(inode->extents, begin, end).hole_count == 0) {
-        break;
+        co_return false;
       }
     }
   }
-  co_return {};
+  co_return true;
 }
 
 void FileData::release_range(InodeId id, uint64_t offset, uint64_t size) {

@@ -197,7 +197,8 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
       CO_TRY(co_await pin_for_reply(request, inode, access));
     }
   } else if (depends_on_stores(request)) {
-    CO_TRY(co_await flush_file(inode));
+    // A job must not wait for another.
+    CO_TRY(co_await (request.worker_job ? flush_file(inode) : commit_stores(inode)));
   }
   co_await services_.writer.wait_for_inode(inode);
   co_return services_.errors.check_request(request);
@@ -296,16 +297,20 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     if (file.version == version) {
       co_await services_.sizes.raise_size(inode, std::min(size, range.end));
     }
-    const Result<> result =
+    const Result<bool> is_reserved =
         co_await filesystem_->reserve_range(id, range.begin, range.end - range.begin);
-    if (result || (result.error().code != ENOSPC && result.error().code != EDQUOT)) {
-      co_return result;
+    if (is_reserved) {
+      if (*is_reserved) {
+        record_reservation(file, range);
+      }
+      co_return {};
     }
-    if (co_await is_copy_of_unmapped_file(request)) {
+    const bool is_full = is_reserved.error().code == ENOSPC || is_reserved.error().code == EDQUOT;
+    if (is_full && co_await is_copy_of_unmapped_file(request)) {
       co_return {};  // No store can reach these pages, since mmap() drops them.
     }
-    if (file.state == PageState::kNone) {
-      co_return result;
+    if (!is_full || file.state == PageState::kNone) {
+      co_return Failure(is_reserved.error());
     }
     start_flush(file);  // Frees the reservations of the pages that are clean.
   }
@@ -370,13 +375,16 @@ void WritablePages::record_page_read(const Request& request, size_t size) {
   if ((request.get_argument<fuse_read_in>().flags & O_ACCMODE) == O_RDWR) {
     record_reader(file.inode, request.header.pid);
   }
+}
+
+void WritablePages::record_reservation(File& file, FileRange range) {
   file.ranges.push_back({range, served_size_});
   served_size_ += range.end - range.begin;
   size_ += range.end - range.begin;
 }
 
-// Bounds the reservations, and the time that a flush takes. Spares the newest pages, which a read()
-// into the mapping may have pinned: the kernel would drop them all the same.
+// Bounds the reservations. Spares the newest pages, which a read() into the mapping may have
+// pinned: the kernel would drop them all the same.
 Task<> WritablePages::evict_old_pages() {
   const Mutex::Guard guard = co_await eviction_mutex_.lock();
   if (size_ < max_size_) {
@@ -404,11 +412,13 @@ Task<> WritablePages::evict_ranges(FileReference file, uint64_t end_position) {
     }
   }
   const size_t count = ranges.size();
-  if (count == file->ranges.size() || file->is_flushing) {
+  if ((count == file->ranges.size() && file->data_end <= Filesystem::kMaxAtomicStoreSize) ||
+      file->is_flushing) {
     std::ignore = co_await flush_file(file->inode);
     co_return;
   }
   ranges = coalesce_ranges(std::move(ranges));
+  co_await try_write_back_pages(*file);
   co_await services_.pages.invalidate_ranges(file->inode, ranges);
   co_await collect_stores(*file);
   forget_ranges(*file, std::min(count, file->ranges.size()));  // A flush can have overtaken this.

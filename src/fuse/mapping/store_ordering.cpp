@@ -128,14 +128,14 @@ Task<Result<>> WritablePages::commit_earlier_stores(const Request& request) {
     }
   } else if (request.header.opcode == FUSE_LINK) {
     const KernelInodeId inode = request.get_argument<fuse_link_in>().oldnodeid;
-    CO_TRY(co_await flush_file(inode));
+    CO_TRY(co_await commit_stores(inode));
     const InodeId id = services_.table.get_inode(inode).id;
     CO_TRY(co_await services_.errors.clear_obsolete_loss(id));
     CO_TRY(services_.errors.check_publication(id));
   }
   const std::vector<NameView> names = list_renamed_names(request);
   for (const NameView name : names) {
-    CO_TRY(co_await flush_file(services_.table.find_name(name)));
+    CO_TRY(co_await commit_stores(services_.table.find_name(name)));
     CO_TRY(co_await check_renamed_file(name));
   }
   co_return {};

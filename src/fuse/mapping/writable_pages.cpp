@@ -17,6 +17,8 @@ constexpr Duration kMinHoldDuration = 1ms;
 constexpr Duration kMaxHoldDuration = 512ms;
 // Applies if /proc does not show that thread.
 constexpr Duration kUnobservedHoldDuration = 16ms;
+// The worker can be stopped, or have no thread for the job.
+constexpr Duration kWriteBackTimeout = 1s;
 
 bool allows_stores(uint32_t open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
 
@@ -107,6 +109,7 @@ void WritablePages::release_idle_file(File& file) {
 }
 
 void WritablePages::unpin_file(File& file) {
+  forget_ranges(file, file.ranges.size());
   ++file.version;
   if (filesystem_ == nullptr) {
     return;
@@ -243,13 +246,13 @@ Task<> WritablePages::flush_all() {
 Task<> WritablePages::run_flush(FileReference file) {
   if (file->state != PageState::kNone) {
     count_probe("fuse.writable_pages_flushed");
+    co_await try_write_back_pages(*file);
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
   }
   if (file->state == PageState::kLost) {
     services_.errors.withdraw_write_intent(services_.table.get_inode(file->inode).id);
   }
-  forget_ranges(*file, file->ranges.size());
   file->state = PageState::kNone;
   file->data_end = 0;
   file->is_flushing = false;
@@ -257,6 +260,36 @@ Task<> WritablePages::run_flush(FileReference file) {
   update_transaction_state(file->inode);
   unpin_file(*file);
   file->changed.notify_all();
+}
+
+Task<Result<>> WritablePages::commit_stores(KernelInodeId inode) {
+  if (has_pinned_pages(inode)) {
+    const FileReference file = open_file(inode);
+    if (!file->is_flushing && co_await try_write_back_pages(*file)) {
+      co_await collect_stores(*file);
+      if (file->state == PageState::kWritable && !file->is_flushing) {
+        co_return {};
+      }
+    }
+  }
+  co_return co_await flush_file(inode);
+}
+
+// An invalidation sends one request per dirty page, but only it can commit a small file atomically.
+Task<bool> WritablePages::try_write_back_pages(const File& file) {
+  if (file.state != PageState::kWritable || file.data_end <= Filesystem::kMaxAtomicStoreSize ||
+      !has_writable_descriptor(file.inode)) {
+    co_return false;
+  }
+  const std::shared_ptr<WorkerJob> job = services_.sizes.get_services().worker.start_job(
+      {WorkerJobKind::kWriteBackPages, file.inode}, {.may_walk_path = false});
+  for (uint64_t count = UINT64_MAX;
+       std::exchange(count, file.write_back_count) != file.write_back_count;) {
+    if (co_await job->wait_until(services_.loop.get_time() + kWriteBackTimeout)) {
+      co_return job->get_result().error_code == 0;
+    }
+  }
+  co_return false;
 }
 
 // Returns when the stores in the pages that an invalidation has dropped are written or lost.

@@ -19,9 +19,9 @@ namespace rollfs {
 // holes under those pages are reserved.
 //
 // A *flush* drops the pages, writes their stores and unpins the file. It precedes every use of the
-// file by another node, and every local request whose result depends on the stores. It waits for
-// nothing but write-backs and a local truncation, during which the kernel withholds them. Neither
-// needs a lock of another node. See journal/coherent-mappings.md.
+// file by another node, and every local change of its data. It waits for nothing but write-backs
+// and a local truncation, during which the kernel withholds them. Neither needs a lock of another
+// node. See journal/coherent-mappings.md.
 class WritablePages {
   struct File;
 
@@ -98,7 +98,7 @@ class WritablePages {
     bool has_priority_ = false;
   };
 
-  // The writable pages of all files may take `max_size` bytes.
+  // The writable pages with reserved space may take `max_size` bytes in all files.
   WritablePages(Dependencies dependencies, uint64_t max_size)
       : services_(std::move(dependencies)), max_size_(max_size), tasks_(services_.loop) {}
   WritablePages(const WritablePages&) = delete;
@@ -176,7 +176,7 @@ class WritablePages {
 
   struct ServedRange {
     FileRange range;
-    uint64_t position = 0;  // `served_size_` before the reply.
+    uint64_t position = 0;  // `served_size_` before the reservation.
   };
 
   // A hole punch that the filesystem has executed, and the kernel may not have yet.
@@ -208,9 +208,9 @@ class WritablePages {
     KernelInodeId inode = 0;
     size_t reference_count = 0;
     PageState state = PageState::kNone;
-    std::deque<ServedRange> ranges;
-    uint64_t data_end = 0;  // Stores from here on were past the end of the file.
-    uint64_t version = 0;   // Raised by whatever makes the result of a running READ unusable.
+    std::deque<ServedRange> ranges;  // Those with reserved space.
+    uint64_t data_end = 0;           // Stores from here on were past the end of the file.
+    uint64_t version = 0;  // Raised by whatever makes the result of a running READ unusable.
     size_t pinned_read_count = 0;
     size_t reply_pin_count = 0;
     size_t priority_read_count = 0;  // READs that have waited, and that new changes wait for.
@@ -235,6 +235,7 @@ class WritablePages {
   Task<bool> is_copy_of_unmapped_file(const Request& request);
   Task<> wait_for_admission(Access& access);
   static void end_pinned_read(Access& access);
+  void record_reservation(File& file, FileRange range);
   Task<> evict_old_pages();
   Task<> evict_ranges(FileReference file, uint64_t end_position);
 
@@ -264,6 +265,10 @@ class WritablePages {
   Task<> run_flush(FileReference file);
   Task<> run_recall(FileReference file);
   Task<> wait_for_first_reader(const File& file) const;
+  // As flush_file(), but keeps the pages of a large file.
+  Task<Result<>> commit_stores(KernelInodeId inode);
+  // Yields true if the kernel has written back all pages that were dirty.
+  Task<bool> try_write_back_pages(const File& file);
   Task<> collect_stores(File& file);
   void forget_ranges(File& file, size_t count);
   void unpin_file(File& file);
@@ -273,7 +278,7 @@ class WritablePages {
   Filesystem* filesystem_ = nullptr;
   std::map<KernelInodeId, File> files_;
   boost::unordered_flat_map<KernelInodeId, size_t> change_counts_;  // ChangeGuards by inode.
-  uint64_t served_size_ = 0;                                        // Of all writable pages ever.
+  uint64_t served_size_ = 0;                                        // Of all File::ranges ever.
   uint64_t size_ = 0;                                               // Of all File::ranges.
   boost::unordered_flat_map<KernelInodeId, FileUsers> users_;       // Of files open with O_RDWR.
   bool is_destroyed_ = false;

@@ -161,6 +161,11 @@ Result<WorkerResult> JobExecutor::execute_job(const WorkerCall& call,
     case WorkerJobKind::kCloseFile:
       replace_open_file(call.key.inode, nullptr);
       break;
+    case WorkerJobKind::kWriteBackPages:
+      TRY(open_target());
+      TRY(check_call(::sync_file_range(reopen_file(target, report_stage).get(), 0, 0,
+                                       SYNC_FILE_RANGE_WRITE_AND_WAIT)));
+      break;
     case WorkerJobKind::kWakeFutexes:
       TRY(open_target());
       TRY(wake_changed_futexes(reopen_file(target, report_stage), call.arguments.waits));

@@ -17,6 +17,7 @@ constexpr size_t get_max_running_count(WorkerJobKind kind) {
     case WorkerJobKind::kSplicePages:
     case WorkerJobKind::kSelectDirtyPages:
     case WorkerJobKind::kCloseFile:
+    case WorkerJobKind::kWriteBackPages:
     case WorkerJobKind::kWakeFutexes:
       return 4;
     case WorkerJobKind::kMoveDirectory:

@@ -41,6 +41,8 @@ enum class WorkerJobKind : uint8_t {
   kSplicePages,
   kSelectDirtyPages,  // Uses the same descriptor.
   kCloseFile,
+  // sync_file_range(), which writes the dirty pages in large requests and keeps them cached.
+  kWriteBackPages,
   // Wakes the waiters of each futex that lacks its expected value. Causes page READs.
   kWakeFutexes,
 };
