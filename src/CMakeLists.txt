@@ -12,8 +12,8 @@ add_layer(dlm rollfs_format rollfs_rpc)
 add_layer(file_locks rollfs_dlm)
 add_layer(wal rollfs_disk rollfs_format)
 add_layer(fs rollfs_dlm rollfs_wal
-          PARTS damage directory forwarding inode open_files operations policy quota shared_memory space
-                system)
+          PARTS damage directory forwarding inode open_files operations policy quota shared_memory snapshot
+                space system)
 add_layer(node rollfs_file_locks rollfs_fs rollfs_membership nlohmann_json::nlohmann_json
           PARTS admin control)
 add_layer(node/frontend rollfs_node)

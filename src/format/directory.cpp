@@ -27,7 +27,7 @@ struct DiskIndex {
   DiskHistory history;
   std::array<std::byte, 8> reserved;
 };
-static_assert(sizeof(DiskIndex) == 76);
+static_assert(sizeof(DiskIndex) == 76 && offsetof(DiskIndex, history) == kIndexHistoryOffset);
 
 // A history replaces the block number, so that it leaves as many bytes for inline entries.
 enum class BucketLayout : uint8_t { kBlock = 0, kHistory = 1, kHistoryAndBlock = 2 };
@@ -37,7 +37,8 @@ struct DiskBucket {
   BucketLayout layout;
   Le64 block_or_history;
 };
-static_assert(sizeof(DiskBucket) == 16);
+static_assert(sizeof(DiskBucket) == 16 &&
+              offsetof(DiskBucket, block_or_history) == kBucketHistoryOffset);
 
 // The name follows.
 struct DiskEntry {
@@ -156,6 +157,10 @@ Result<std::vector<BucketEntry>> decode_bucket_entries(ByteSpan bytes,
   return entries;
 }
 
+bool has_bucket_history(ByteSpan payload) {
+  return ByteReader(payload).read<DiskBucket>().layout != BucketLayout::kBlock;
+}
+
 size_t get_bucket_inline_capacity(const Superblock& superblock) {
   return superblock.get_payload_capacity() - sizeof(DiskBucket);
 }
@@ -163,13 +168,14 @@ size_t get_bucket_inline_capacity(const Superblock& superblock) {
 Bytes encode_bucket(const BucketRecord& bucket) {
   Bytes payload;
   const auto history = std::bit_cast<Le64>(encode_history(bucket.history));
+  const uint64_t address = pack_address(bucket.block, bucket.birth_epoch);
   if (bucket.history.is_empty()) {
-    append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kBlock, bucket.block});
+    append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kBlock, address});
   } else if (bucket.block == 0) {
     append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kHistory, history});
   } else {
     append_packed(payload, DiskBucket{bucket.directory, BucketLayout::kHistoryAndBlock, history});
-    append_packed(payload, Le64(bucket.block));
+    append_packed(payload, Le64(address));
   }
   if (bucket.checksum != kNoChecksum) {
     append_packed(payload, Le32(bucket.checksum));
@@ -186,6 +192,10 @@ Result<BucketRecord> decode_bucket(const Metadata& metadata, const Superblock& s
   if (encoded.layout != BucketLayout::kBlock) {
     bucket.history = decode_history(std::bit_cast<DiskHistory>(encoded.block_or_history));
     bucket.block = encoded.layout == BucketLayout::kHistory ? 0 : reader.read<Le64>().value();
+  }
+  if (get_address_number(bucket.block) != 0) {
+    bucket.birth_epoch = get_address_epoch(bucket.block);
+    bucket.block = get_address_number(bucket.block);
   }
   if (bucket.block != 0 && !reader.is_complete()) {
     bucket.checksum = reader.read<Le32>();

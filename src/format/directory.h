@@ -40,6 +40,8 @@ struct DirectoryIndexRecord {
   bool operator==(const DirectoryIndexRecord&) const = default;
 };
 
+inline constexpr size_t kIndexHistoryOffset = 60;  // In the payload.
+
 size_t get_index_root_capacity(const Superblock& superblock);
 Bytes encode_directory_index(const DirectoryIndexFields& fields, const ExtentNode& root);
 Result<DirectoryIndexRecord> decode_directory_index(const Metadata& metadata,
@@ -70,10 +72,14 @@ struct BucketRecord {
   Bytes inline_entries;             // The encoded entries if `block` is 0.
   Checksum checksum = kNoChecksum;  // Of `block`. Only in format 2.
   RecordHistory history;
+  Epoch birth_epoch = 0;  // Of `block`.
 
   bool operator==(const BucketRecord&) const = default;
 };
 
+inline constexpr size_t kBucketHistoryOffset = 8;  // In the payload.
+
+bool has_bucket_history(ByteSpan payload);
 size_t get_bucket_inline_capacity(const Superblock& superblock);
 Bytes encode_bucket(const BucketRecord& bucket);
 Result<BucketRecord> decode_bucket(const Metadata& metadata, const Superblock& superblock);

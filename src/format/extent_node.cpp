@@ -29,7 +29,7 @@ static_assert(sizeof(DiskNodeHeader) == kEncodedNodeHeaderSize &&
 bool has_valid_value(const Extent& extent, uint16_t level, TreeKind kind,
                      const Superblock& superblock) {
   if (level == 0 && kind == TreeKind::kDirectory) {
-    return extent.length > 0 && superblock.is_valid_record(extent.value);
+    return extent.length > 0 && extent.birth_epoch == 0 && superblock.is_valid_record(extent.value);
   }
   return (level == 0 || extent.length == 1) &&
          superblock.is_valid_block_range(extent.value, extent.length);
@@ -45,7 +45,9 @@ uint32_t get_valid_flags(uint16_t level, TreeKind kind) {
 Extent read_extent(ByteReader& reader, uint32_t valid_flags) {
   const auto encoded = reader.read<DiskExtent>();
   const uint32_t flags = encoded.length & valid_flags;
-  Extent extent{encoded.key, encoded.length & ~flags, encoded.value, (flags & kUnwrittenBit) != 0};
+  Extent extent{encoded.key, encoded.length & ~flags, get_address_number(encoded.value),
+                (flags & kUnwrittenBit) != 0};
+  extent.birth_epoch = get_address_epoch(encoded.value);
   if ((flags & kChecksumsBit) != 0) {
     ByteReader checksums(reader.read_bytes(size_t{extent.length} * sizeof(Le32)));
     extent.checksums.resize(checksums.get_remaining().size() / sizeof(Le32));
@@ -60,6 +62,7 @@ Extent Extent::clip_to(uint64_t begin, uint64_t end) const {
   const uint64_t first = std::max(key, begin);
   Extent part{first, static_cast<uint32_t>(std::min(get_end(), end) - first), value + (first - key),
               is_unwritten};
+  part.birth_epoch = birth_epoch;
   if (!checksums.empty()) {
     const auto kept = std::span(checksums).subspan(first - key, part.length);
     part.checksums.assign(kept.begin(), kept.end());
@@ -125,7 +128,8 @@ void append_extent_node(Bytes& output, const ExtentNode& node) {
   for (const Extent& extent : node.extents) {
     const uint32_t flags =
         (extent.is_unwritten ? kUnwrittenBit : 0) | (extent.checksums.empty() ? 0 : kChecksumsBit);
-    write_packed(DiskExtent{extent.key, extent.length | flags, extent.value});
+    write_packed(DiskExtent{extent.key, extent.length | flags,
+                            pack_address(extent.value, extent.birth_epoch)});
     for (const Checksum checksum : extent.checksums) {
       write_packed(Le32(checksum));
     }

@@ -7,6 +7,7 @@
 
 #include "format/block_checksum.h"
 #include "format/sector.h"
+#include "format/snapshot_set.h"
 
 namespace rollfs {
 
@@ -21,6 +22,8 @@ struct Extent {
   bool is_unwritten = false;
   // One for each block, or none. Unwritten extents and the leaves of a directory have none.
   std::vector<Checksum> checksums;
+  // No earlier snapshot has the blocks. 0 in unwritten extents and in the leaves of a directory.
+  Epoch birth_epoch = 0;
 
   [[nodiscard]] uint64_t get_end() const { return key + length; }
   // Returns the part of a file extent within the blocks [begin, end), which it must overlap.
@@ -46,6 +49,10 @@ struct ExtentNode {
   uint16_t level = 0;           // 0 for a leaf.
   std::vector<Extent> extents;  // Sorted and disjoint. Only a root leaf can be empty.
 
+  [[nodiscard]] bool has_birth_epochs() const {
+    return std::ranges::any_of(extents,
+                               [](const Extent& extent) { return extent.birth_epoch != 0; });
+  }
   bool operator==(const ExtentNode&) const = default;
 };
 

@@ -47,7 +47,8 @@ struct DiskInode {
   Le16 transaction_slot;
   boost::endian::little_uint48_t transaction_incarnation;
 };
-static_assert(sizeof(DiskInode) == 116);
+static_assert(sizeof(DiskInode) == kInodeHistoryOffset &&
+              offsetof(DiskInode, transaction_incarnation) == kInodeWriterOffset);
 
 struct DiskInodeExtension {
   DiskHistory history;
@@ -164,6 +165,10 @@ bool has_valid_fields(const InodeFields& fields, const Superblock& superblock) {
 
 }  // namespace
 
+bool has_inode_history(ByteSpan payload) {
+  return (ByteReader(payload).read<DiskInode>().flags & kFlagFormat2) != 0;
+}
+
 size_t get_inode_root_capacity(const Superblock& superblock) {
   return get_extent_capacity(superblock.get_payload_capacity() - sizeof(DiskInode));
 }
@@ -178,6 +183,7 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
   append_extent_node(encoded_root, root);
   const bool has_compact_root =
       fields.has_format_2 && root.extents.size() >= kMinCompactExtentCount &&
+      !root.has_birth_epochs() &&
       encoded_root.size() == kNodeHeaderSize + (root.extents.size() * sizeof(FullExtent));
   if (has_compact_root) {
     encoded_root = transcode_extents<FullExtent, CompactExtent>(encoded_root);
@@ -204,7 +210,7 @@ Bytes encode_inode(const InodeFields& fields, const ExtentNode& root) {
           .parent_number_or_hole_end = is_regular ? fields.hole_end : fields.parent.number,
           .parent_generation_or_reader_tag =
               is_regular ? fields.owners.reader_tag : fields.parent.generation,
-          .xattr_block = fields.xattr_block,
+          .xattr_block = pack_address(fields.xattr_block, fields.xattr_birth_epoch),
           .transaction_slot = fields.owners.writer.slot,
           .transaction_incarnation = fields.owners.writer.incarnation,
       });
@@ -233,9 +239,10 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
       .access_time = decode_timestamp(encoded.access_time),
       .modification_time = decode_timestamp(encoded.modification_time),
       .change_time = decode_timestamp(encoded.change_time),
-      .xattr_block = encoded.xattr_block,
+      .xattr_block = get_address_number(encoded.xattr_block),
       .data_loss = static_cast<DataLoss>((encoded.flags >> kDataLossShift) & kDataLossMask),
       .owners = {.writer = {encoded.transaction_slot, encoded.transaction_incarnation}},
+      .xattr_birth_epoch = get_address_epoch(encoded.xattr_block),
   };
   if ((encoded.flags & kFlagReclaimDeferred) != 0) {
     fields.reclaim_time = WrappingTime(encoded.flags.value() >> kReclaimTimeShift);

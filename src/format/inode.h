@@ -74,6 +74,7 @@ struct InodeFields {
   uint32_t write_intent = 0;
   uint32_t data_version = 0;    // Regular files only. Each change of the data raises it. It wraps.
   uint32_t xattr_checksum = 0;  // Of `xattr_block`, or 0 if it has none.
+  Epoch xattr_birth_epoch = 0;
   uint32_t project_id = 0;
   // Except in a directory: the directory of the last create, link or rename, or 0 if unknown.
   RecordNumber last_parent = 0;
@@ -95,6 +96,12 @@ struct InodeRecord {
 
   bool operator==(const InodeRecord&) const = default;
 };
+
+// In the payload: those of the history, and of the incarnation in SharedMemoryOwners::writer.
+inline constexpr size_t kInodeHistoryOffset = 116;
+inline constexpr size_t kInodeWriterOffset = 110;
+
+bool has_inode_history(ByteSpan payload);
 
 // Returns how many extents without checksums fit a root. Both formats have the same capacity, so
 // that a conversion needs no block.

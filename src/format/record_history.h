@@ -3,13 +3,14 @@
 
 #include "base/bytes.h"
 #include "format/file_types.h"
+#include "format/snapshot_set.h"
 
 namespace rollfs {
 
 // All zeros on a volume that has never had a snapshot.
 struct RecordHistory {
-  uint32_t epoch = 0;         // Of the last change. It has 24 bits.
-  RecordNumber previous = 0;  // The copy from before that epoch, or 0.
+  Epoch epoch = 0;            // Of the last change.
+  RecordNumber previous = 0;  // The copy from before that epoch, or 0. See open_record_copy().
 
   [[nodiscard]] bool is_empty() const { return *this == RecordHistory{}; }
   bool operator==(const RecordHistory&) const = default;

@@ -27,6 +27,10 @@ enum class MetadataType : uint16_t {
   kSystemRecord = 16,
   kSystemBlock = 17,
   kQuotaNode = 18,
+  kInodeCopy = 19,
+  kIndexCopy = 20,
+  kBucketCopy = 21,
+  kTimesCopy = 22,
 };
 
 inline constexpr size_t kEnvelopeSize = 32;

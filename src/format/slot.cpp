@@ -16,13 +16,17 @@ struct DiskSlotHeader {
 static_assert(sizeof(DiskSlotHeader) == 32);
 
 struct DiskSlotEntry {
-  Le32 kind;
+  SlotEntryKind kind;
+  boost::endian::little_uint24_t begin_epoch;
   Le32 detail;
-  Le64 number;
+  Le64 number_and_end_epoch;
 };
 static_assert(sizeof(DiskSlotEntry) == 16);
 
 bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
+  if (entry.epochs.begin > entry.epochs.end) {
+    return false;
+  }
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
       return true;
@@ -31,12 +35,15 @@ bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
     case SlotEntryKind::kFreeBlocks:
     case SlotEntryKind::kSurplusBlocks:
     case SlotEntryKind::kWriteTarget:
+    case SlotEntryKind::kRetainedBlocks:
       return superblock.is_valid_block_range(entry.number, entry.detail);
     case SlotEntryKind::kFreeRecord:
     case SlotEntryKind::kOrphan:
     case SlotEntryKind::kTruncation:
     case SlotEntryKind::kExtension:
     case SlotEntryKind::kPendingNames:
+    case SlotEntryKind::kPruneRequest:
+    case SlotEntryKind::kRetainedRecord:
       return superblock.is_valid_record(entry.number);
   }
   return false;
@@ -85,8 +92,9 @@ uint64_t compute_entry_hash(const SlotEntry& entry) {
   if (entry.kind == SlotEntryKind::kEmpty) {
     return 0;
   }
-  const uint64_t kind_and_detail = (static_cast<uint64_t>(entry.kind) << 32U) | entry.detail;
-  return mix_bits(mix_bits(kind_and_detail) + entry.number);
+  const uint64_t kind_and_detail =
+      pack_address((static_cast<uint64_t>(entry.kind) << 32U) | entry.detail, entry.epochs.begin);
+  return mix_bits(mix_bits(kind_and_detail) + pack_address(entry.number, entry.epochs.end));
 }
 
 void TableSummary::add_entry(const SlotEntry& entry) {
@@ -118,26 +126,35 @@ Bytes encode_slot_sector(std::span<const SlotEntry> entries) {
   Bytes payload;
   payload.reserve(entries.size() * sizeof(DiskSlotEntry));
   for (const SlotEntry& entry : entries) {
-    append_packed(payload,
-                  DiskSlotEntry{static_cast<uint32_t>(entry.kind), entry.detail, entry.number});
+    append_packed(payload, DiskSlotEntry{entry.kind, entry.epochs.begin, entry.detail,
+                                         pack_address(entry.number, entry.epochs.end)});
   }
   return payload;
+}
+
+Result<std::vector<SlotEntry>> decode_slot_entries(ByteSpan bytes, const Superblock& superblock) {
+  std::vector<SlotEntry> entries;
+  for (ByteReader reader(bytes); !reader.is_complete();) {
+    const auto encoded = reader.read<DiskSlotEntry>();
+    SlotEntry entry{
+        encoded.kind, encoded.number_and_end_epoch, encoded.detail, {encoded.begin_epoch}};
+    if (is_retention_kind(entry.kind)) {
+      entry.epochs.end = get_address_epoch(entry.number);
+      entry.number = get_address_number(entry.number);
+    }
+    if (reader.has_failed() || !is_valid_entry(entry, superblock)) {
+      return make_error(kErrorCorrupt, "malformed slot table entry: kind {}, number {}, detail {}",
+                        static_cast<int>(entry.kind), entry.number, entry.detail);
+    }
+    entries.push_back(entry.kind == SlotEntryKind::kEmpty ? SlotEntry{} : entry);
+  }
+  return entries;
 }
 
 Result<std::vector<SlotEntry>> decode_slot_sector(const Metadata& metadata,
                                                   const Superblock& superblock) {
   TRY(check_type(metadata, MetadataType::kSlotTable));
-  std::vector<SlotEntry> entries;
-  for (ByteReader reader(metadata.payload); !reader.is_complete();) {
-    const auto encoded = reader.read<DiskSlotEntry>();
-    const SlotEntry entry{static_cast<SlotEntryKind>(encoded.kind.value()), encoded.number,
-                          encoded.detail};
-    if (reader.has_failed() || encoded.kind > UINT8_MAX || !is_valid_entry(entry, superblock)) {
-      return make_error(kErrorCorrupt, "malformed slot table entry: kind {}, number {}, detail {}",
-                        encoded.kind.value(), entry.number, entry.detail);
-    }
-    entries.push_back(entry.kind == SlotEntryKind::kEmpty ? SlotEntry{} : entry);
-  }
+  std::vector<SlotEntry> entries = TRY(decode_slot_entries(metadata.payload, superblock));
   entries.resize(get_entries_per_slot_sector(superblock));
   return entries;
 }

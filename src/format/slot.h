@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/sector.h"
+#include "format/snapshot_set.h"
 
 namespace rollfs {
 
@@ -43,12 +44,21 @@ enum class SlotEntryKind : uint8_t {
   kQuota = 8,  // A QuotaCounter.
   // As kFreeBlocks, but the member returns them to their group without writing to them.
   kSurplusBlocks = 9,
+  // The next kinds last while a snapshot is in `epochs`, and can also be in a DeadList.
+  kRetainedBlocks = 16,  // `detail` freed blocks from block `number`.
+  kPruneRequest = 17,    // Record `number` has a copy. The entry owns neither.
+  kRetainedRecord = 18,  // The freed record `number`, whose content or copies a snapshot may need.
 };
+
+inline bool is_retention_kind(SlotEntryKind kind) {
+  return kind >= SlotEntryKind::kRetainedBlocks && kind <= SlotEntryKind::kRetainedRecord;
+}
 
 struct SlotEntry {
   SlotEntryKind kind = SlotEntryKind::kEmpty;
   uint64_t number = 0;
   uint32_t detail = 0;
+  EpochRange epochs;  // Zeros unless is_retention_kind().
 
   bool operator==(const SlotEntry&) const = default;
 };
@@ -69,6 +79,8 @@ struct TableSummary {
 size_t get_entries_per_slot_sector(const Superblock& superblock);
 // Omits trailing kEmpty entries.
 Bytes encode_slot_sector(std::span<const SlotEntry> entries);
+// The reverse, also for a page of a DeadList.
+Result<std::vector<SlotEntry>> decode_slot_entries(ByteSpan bytes, const Superblock& superblock);
 // Returns get_entries_per_slot_sector() entries.
 Result<std::vector<SlotEntry>> decode_slot_sector(const Metadata& metadata,
                                                   const Superblock& superblock);

@@ -25,9 +25,11 @@ constexpr uint64_t kFeatureSharedBlocks = 16;
 constexpr uint64_t kFeatureFormat2 = 32;
 constexpr uint64_t kFeatureConverting = 64;
 constexpr uint64_t kFeatureUnverifiedData = 128;
+constexpr uint64_t kFeatureSnapshotTable = 256;
 constexpr uint64_t kKnownIncompatibleFeatures =
     kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls |
-    kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting | kFeatureUnverifiedData;
+    kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting | kFeatureUnverifiedData |
+    kFeatureSnapshotTable;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -268,6 +270,7 @@ Bytes encode_superblock(const Superblock& superblock, uint64_t generation) {
                                (superblock.is_under_repair ? kFeatureUnderRepair : 0) |
                                (superblock.has_format_2 ? kFeatureFormat2 : 0) |
                                (superblock.has_unverified_data ? kFeatureUnverifiedData : 0) |
+                               (superblock.has_snapshot_table ? kFeatureSnapshotTable : 0) |
                                (superblock.is_converting ? kFeatureConverting : 0) |
                                (superblock.has_shared_blocks ? kFeatureSharedBlocks : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
@@ -344,6 +347,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .has_format_2 = (encoded.incompatible_features & kFeatureFormat2) != 0,
       .is_converting = (encoded.incompatible_features & kFeatureConverting) != 0,
       .has_unverified_data = (encoded.incompatible_features & kFeatureUnverifiedData) != 0,
+      .has_snapshot_table = (encoded.incompatible_features & kFeatureSnapshotTable) != 0,
       .device_identity = encoded.device_identity,
       .rotation = {encoded.rotation_version,
                    encoded.has_other_secret != 0 ? std::optional(encoded.other_secret)

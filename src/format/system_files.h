@@ -14,15 +14,25 @@ enum class SystemFile : uint8_t {
   kConversionCursor = 2,
   kQuotaLimits = 3,
   kQuotaLimitsCopy = 4,
+  kSnapshotTable = 5,
+  kSnapshotTableCopy = 6,
+  kDeadLists = 7,
 };
 
-// Only the limits have a copy, since the other files can be computed again.
+// Only the limits and the snapshot table have a copy, since the other files can be computed again.
 inline std::optional<SystemFile> get_other_copy(SystemFile file) {
-  if (file == SystemFile::kQuotaLimits) {
-    return SystemFile::kQuotaLimitsCopy;
+  switch (file) {
+    case SystemFile::kQuotaLimits:
+      return SystemFile::kQuotaLimitsCopy;
+    case SystemFile::kQuotaLimitsCopy:
+      return SystemFile::kQuotaLimits;
+    case SystemFile::kSnapshotTable:
+      return SystemFile::kSnapshotTableCopy;
+    case SystemFile::kSnapshotTableCopy:
+      return SystemFile::kSnapshotTable;
+    default:
+      return std::nullopt;
   }
-  return file == SystemFile::kQuotaLimitsCopy ? std::optional(SystemFile::kQuotaLimits)
-                                              : std::nullopt;
 }
 
 inline constexpr RecordNumber kSystemRecord = 0;

@@ -599,7 +599,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   QuotaLedger ledger_{volume_, table_};
   QuotaManager quotas_{volume_, space_, system_files_, ledger_};
   DataCache cache_;
-  InodeCache inodes_{volume_, space_.get_blocks(), space_.get_records(), cache_, ledger_};
+  InodeCache inodes_{volume_, space_.get_blocks(), cache_, ledger_};
   ReferenceTable references_{volume_, inodes_};
   LockPredictor predictor_{volume_, inodes_};
   OpenFiles open_files_;

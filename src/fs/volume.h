@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dlm/lock_manager.h"
+#include "format/snapshot_set.h"
 #include "fs/damage_report.h"
 #include "fs/durability.h"
 #include "fs/filesystem.h"
@@ -14,6 +15,7 @@ namespace rollfs {
 // ascending number within a type. The kOpen guard of a reference is exempt: it precedes them all,
 // and the reclaimer that waits for it holds nothing. Types 64 and 65 belong to src/file_locks.
 enum class LockType : uint8_t {
+  kSnapshots = 19,            // kSnapshotTableLock and kDeadListLock.
   kSlot = 1,                  // The header and the table of a slot.
   kRename = 2,                // 1 + N: subdirectories of N. Then 0: moves between parents.
   kDirectoryName = 3,         // PR: the kernel may cache the name of this directory.
@@ -33,6 +35,10 @@ enum class LockType : uint8_t {
   kExecution = 13,      // PR: the node may start to execute this file. CW: to open it for writing.
   kRange = 14,  // Adjacent kOpen and kInode locks. Only LockRanges takes it, outside the order.
 };
+
+// The numbers of LockType::kSnapshots.
+inline constexpr uint64_t kSnapshotTableLock = 0;  // PR: no snapshot is being destroyed.
+inline constexpr uint64_t kDeadListLock = 1;       // The dead lists, and changes of record copies.
 
 inline LockName make_lock_name(LockType type, uint64_t number = 0) {
   return {static_cast<uint8_t>(type), number};
@@ -62,6 +68,8 @@ struct Volume {
   ProtocolVersion usable_version;
   bool is_changing_version = false;  // From the preparation of a change until the next view.
   std::function<void(DamageReport)> damage_handler;
+  SnapshotSet snapshots;  // Can still include destroyed ones. See SpaceManager::set_snapshots().
+  bool is_preparing_snapshot = false;  // No name may become pending, and no write be deferred.
 
   // Follows a failed read under the covering lock. Ignores every cause but a failed verification.
   void report_damage(DamageReport report) const {

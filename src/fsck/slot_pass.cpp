@@ -50,8 +50,10 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
     case SlotEntryKind::kWriteTarget:
+    case SlotEntryKind::kPruneRequest:
       break;
     case SlotEntryKind::kFreeBlocks:
+    case SlotEntryKind::kRetainedBlocks:
     case SlotEntryKind::kSurplusBlocks:
       context.claim_units(UnitKind::kBlock, entry.number, entry.detail, Owner::from_slot(slot));
       break;
@@ -72,6 +74,7 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
       break;
     case SlotEntryKind::kExtension:
     case SlotEntryKind::kPendingNames:
+    case SlotEntryKind::kRetainedRecord:
       context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
       break;
   }

@@ -14,6 +14,7 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.has_format_2 = primary.has_format_2;
   backup.is_converting = primary.is_converting;
   backup.has_unverified_data = primary.has_unverified_data;
+  backup.has_snapshot_table = primary.has_snapshot_table;
   backup.device_identity = primary.device_identity;
   backup.system_inodes = primary.system_inodes;
   backup.secret = primary.secret;

@@ -17,7 +17,8 @@ enum class Channel : uint8_t {
   kWrite = 3,
   kGrowth = 4,
   kOpenFile = 5,
-  kScratchTimes = 6
+  kScratchTimes = 6,
+  kSnapshot = 7  // Only with disk format 2.
 };
 
 // Between two members, each message is delivered once and in order, across reconnections, for as

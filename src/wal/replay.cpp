@@ -1,6 +1,7 @@
 #include "wal/replay.h"
 
 #include "base/log.h"
+#include "format/record_copy.h"
 #include "wal/metadata_device.h"
 
 namespace rollfs {
@@ -9,7 +10,16 @@ Task<Result<>> apply_replay_plan(LogLocation log, ReplayPlan plan) {
   std::vector<DiskWrite> writes = std::move(plan.ring_restorations);
   std::ranges::move(plan.rebuilt_sectors, std::back_inserter(writes));
   CO_TRY(co_await write_all(log.loop, log.disk, std::move(writes)));
-  CO_TRY(co_await MetadataDevice(log.disk, log.superblock).write_sectors(log.loop, plan.updates));
+  // See WriteAheadLog::write_record_copy().
+  const auto is_copy = [](const SectorUpdate& update) {
+    return is_record_copy(update.metadata.type);
+  };
+  std::vector<SectorUpdate> copies;
+  std::ranges::copy_if(plan.updates, std::back_inserter(copies), is_copy);
+  std::erase_if(plan.updates, is_copy);
+  const MetadataDevice device(log.disk, log.superblock);
+  CO_TRY(co_await device.write_sectors(log.loop, copies));
+  CO_TRY(co_await device.write_sectors(log.loop, plan.updates));
   co_return co_await close_log(log, std::move(plan.header));
 }
 

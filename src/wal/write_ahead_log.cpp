@@ -110,6 +110,12 @@ void WriteAheadLog::mark_dirty(Serializable& object) {
   }
 }
 
+void WriteAheadLog::serialize_dirty_objects() {
+  while (!dirty_objects_.empty()) {
+    dirty_objects_.front().serialize_if_dirty();
+  }
+}
+
 void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, Bytes payload) {
   CHECK(payload.size() <= superblock_.get_payload_capacity());
   if (type == sector->logged_.type && payload == sector->logged_.payload) {
@@ -120,6 +126,11 @@ void WriteAheadLog::update_sector(const SectorPtr& sector, MetadataType type, By
     return;
   }
   add_to_transaction(sector, type, std::move(payload));
+}
+
+void WriteAheadLog::write_record_copy(const SectorPtr& sector, Metadata content, Sector& origin) {
+  add_to_transaction(sector, content.type, std::move(content.payload));
+  origin.prerequisites_.push_front({sector, sector->logged_.version + 1});
 }
 
 void WriteAheadLog::add_to_transaction(const SectorPtr& sector, MetadataType type, Bytes payload) {
@@ -355,9 +366,7 @@ bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
 
 // Returns false if the entry has to wait for a checkpoint.
 bool WriteAheadLog::try_seal_transaction() {
-  while (!dirty_objects_.empty()) {
-    dirty_objects_.front().serialize_if_dirty();
-  }
+  serialize_dirty_objects();
   LogEntry entry{.log_id = header_.log_id,
                  .sequence = next_sequence_,
                  .durable_sequence = durable_sequence_,
@@ -559,8 +568,33 @@ void WriteAheadLog::start_home_writes(std::vector<SectorPtr> sectors) {
   }
 }
 
+// Those of the running transaction stay for the next write.
+Task<Result<>> WriteAheadLog::write_prerequisites(std::span<const SectorPtr> sectors) {
+  std::vector<SectorPtr> copies;
+  for (const SectorPtr& sector : sectors) {
+    std::ranges::transform(sector->prerequisites_, std::back_inserter(copies),
+                           &Sector::Prerequisite::sector);
+  }
+  CO_TRY(co_await write_all_home(std::move(copies)));
+  for (const SectorPtr& sector : sectors) {
+    sector->prerequisites_.remove_if([](const Sector::Prerequisite& copy) {
+      return copy.sector->home_version_ >= copy.version;
+    });
+  }
+  co_return {};
+}
+
 // `sectors` are adjacent.
 Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
+  // A copy has no prerequisite. It never shares a write with an origin, which would wait for it.
+  const bool has_prerequisites = !sectors.front()->prerequisites_.empty();
+  if (const auto rest =
+          std::ranges::find(sectors, has_prerequisites,
+                            [](const SectorPtr& sector) { return sector->prerequisites_.empty(); });
+      rest != sectors.end()) {
+    tasks_.spawn(run_home_write({rest, sectors.end()}));
+    sectors.erase(rest, sectors.end());
+  }
   std::vector<Metadata> contents;
   contents.reserve(sectors.size());
   uint64_t sequence = 0;
@@ -569,6 +603,9 @@ Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
     sequence = std::max(sequence, sector->logged_sequence_);
   }
   Result<> result = co_await wait_until_durable(sequence);
+  if (result && has_prerequisites) {
+    result = co_await write_prerequisites(sectors);
+  }
   if (result) {
     result = co_await device_.write_adjacent_sectors(sectors.front()->offset_, contents);
   }

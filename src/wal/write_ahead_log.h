@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <forward_list>
 #include <functional>
 #include <memory>
 
@@ -30,6 +31,11 @@ class Sector {
  private:
   friend class WriteAheadLog;
 
+  struct Prerequisite {
+    std::shared_ptr<Sector> sector;
+    uint64_t version = 0;
+  };
+
   [[nodiscard]] bool is_checkpointed() const {
     return !pending_ && home_version_ == logged_.version;
   }
@@ -39,6 +45,7 @@ class Sector {
   std::optional<Metadata> pending_;  // The content in the running transaction, if it differs.
   uint64_t logged_sequence_ = 0;
   uint64_t home_version_;
+  std::forward_list<Prerequisite> prerequisites_;  // They reach their homes first.
   bool is_being_written_ = false;
   bool is_retained_ = false;
 };
@@ -94,7 +101,11 @@ class WriteAheadLog {
   Task<Result<SectorPtr>> replace_damaged_sector(uint64_t offset, MetadataType type, Bytes payload);
 
   void mark_dirty(Serializable& object);
+  void serialize_dirty_objects();
   void update_sector(const SectorPtr& sector, MetadataType type, Bytes payload);
+  // As update_sector() with `content`, for which is_record_copy() holds. It reaches its home before
+  // any later update of `origin` does, also in a replay, so that a reader without locks finds it.
+  void write_record_copy(const SectorPtr& sector, Metadata content, Sector& origin);
   // A ring of format 2 always has a copy of each retained sector, with which a replay restores a
   // damaged home. For a few sectors of the own slot: its header, its table and its pending names.
   void set_retained(const SectorPtr& sector, bool is_retained);
@@ -206,6 +217,7 @@ class WriteAheadLog {
   Task<Result<>> write_home(SectorPtr sector);
   Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
   void start_home_writes(std::vector<SectorPtr> sectors);
+  Task<Result<>> write_prerequisites(std::span<const SectorPtr> sectors);
   Task<> run_home_write(std::vector<SectorPtr> sectors);
 
   Environment environment_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/record_copy.h"
+
 namespace rollfs {
 
 Bucket::Bucket(Volume& volume, BlockPool& blocks, RecordNumber number, RecordNumber directory,
@@ -10,7 +12,8 @@ Bucket::Bucket(Volume& volume, BlockPool& blocks, RecordNumber number, RecordNum
       blocks_(blocks),
       number_(number),
       directory_(directory),
-      sector_(std::move(sector)) {}
+      sector_(std::move(sector)),
+      history_(get_record_history(sector_->get_content())) {}
 
 // Returns the index of the first entry that does not sort before the given one.
 size_t Bucket::find_index(uint64_t hash, std::string_view name) const {
@@ -50,6 +53,9 @@ void Bucket::begin_change() {
   if (!is_dirty()) {
     old_encoding_ = encode_bucket_entries(entries_);
     volume_.log.mark_dirty(*this);
+  }
+  if (blocks_.get_retention().prepare_change(number_, *sector_, history_)) {
+    old_encoding_.reset();
   }
   if (reservation_.get_count() == 0) {
     reservation_ = blocks_.reserve(1);
@@ -92,7 +98,7 @@ void Bucket::serialize() {
     return;
   }
   if (block_ != 0) {
-    blocks_.free({std::exchange(block_, 0), 1});
+    blocks_.free({std::exchange(block_, 0), 1}, {std::exchange(birth_epoch_, 0), history_.epoch});
   }
   BlockPointer pointer;
   if (encoding.size() > get_bucket_inline_capacity(volume_.superblock)) {
@@ -100,10 +106,11 @@ void Bucket::serialize() {
         reservation, volume_.get_device(),
         {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})}, volume_.has_format_2());
     block_ = pointer.block;
+    birth_epoch_ = history_.epoch;
   }
-  volume_.log.update_sector(
-      sector_, MetadataType::kDirectoryBucket,
-      encode_bucket({directory_, block_, std::move(encoding), pointer.checksum}));
+  volume_.log.update_sector(sector_, MetadataType::kDirectoryBucket,
+                            encode_bucket({directory_, block_, std::move(encoding),
+                                           pointer.checksum, history_, birth_epoch_}));
 }
 
 }  // namespace rollfs

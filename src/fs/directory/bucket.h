@@ -50,8 +50,10 @@ class Bucket : public Serializable {
   size_t encoded_size_ = 0;
   uint64_t charged_size_ = 0;  // Its part of BucketCache::get_size().
   BlockNumber block_ = 0;
+  Epoch birth_epoch_ = 0;  // Of `block_`.
+  RecordHistory history_;
   Reservation reservation_;            // One block while dirty.
-  std::optional<Bytes> old_encoding_;  // While dirty, unless the bucket is new.
+  std::optional<Bytes> old_encoding_;  // While dirty, unless the bucket or its history is new.
   Coverage coverage_ = Coverage::kIndexLock;
   uint64_t epoch_ = 0;  // The bucket epoch of the directory at the last use of the kBucket lock.
   bool is_contended_ = false;

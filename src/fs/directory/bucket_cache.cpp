@@ -23,6 +23,10 @@ std::optional<RecordNumber> BucketCache::find_directory(RecordNumber number) con
   return bucket ? std::optional(bucket->directory_) : std::nullopt;
 }
 
+std::optional<RecordHistory> BucketCache::find_history(RecordNumber number) const {
+  return is_current(number) ? std::optional(find(number)->history_) : std::nullopt;
+}
+
 bool BucketCache::is_current(RecordNumber number) const {
   const auto found = buckets_.find(number);
   return found != buckets_.end() && found->second->coverage_ != Bucket::Coverage::kNone;
@@ -111,10 +115,10 @@ std::shared_ptr<Bucket> BucketCache::restore_from_value(Access access, RecordNum
   if (!entries) {
     return nullptr;
   }
-  auto sector =
-      std::make_shared<Sector>(volume_.superblock.get_record_offset(number),
-                               Metadata{MetadataType::kDirectoryBucket, value.version,
-                                        encode_bucket({access.directory, 0, *value.entries})});
+  auto sector = std::make_shared<Sector>(
+      volume_.superblock.get_record_offset(number),
+      Metadata{MetadataType::kDirectoryBucket, value.version,
+               encode_bucket({access.directory, 0, *value.entries, kNoChecksum, value.history})});
   bucket = std::make_shared<Bucket>(volume_, blocks_, number, access.directory, std::move(sector));
   if (!entries->empty()) {
     count_probe("fs.bucket_entries_from_value");
@@ -128,6 +132,7 @@ BucketValue BucketCache::make_value(const Bucket& bucket) {
   BucketValue value{bucket.epoch_, bucket.sector_->get_content().version};
   if (bucket.encoded_size_ <= BucketValue::kMaxEntriesSize) {
     value.entries = encode_bucket_entries(bucket.entries_);
+    value.history = bucket.history_;
   }
   return value;
 }
@@ -145,6 +150,7 @@ Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory, 
   auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, std::move(sector));
   bucket->set_entries(std::move(entries));
   bucket->block_ = record.block;
+  bucket->birth_epoch_ = record.birth_epoch;
   insert(bucket);
   co_return bucket;
 }
@@ -152,6 +158,7 @@ Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory, 
 std::shared_ptr<Bucket> BucketCache::create(RecordNumber directory, RecordClaim claim) {
   const RecordNumber number = claim.get_number();
   auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, claim.consume());
+  bucket->history_ = {volume_.snapshots.current_epoch};
   volume_.log.mark_dirty(*bucket);
   insert(bucket);
   return bucket;

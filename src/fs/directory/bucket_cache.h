@@ -35,6 +35,8 @@ class BucketCache : private LockHooks {
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
+  // Returns nothing unless is_current().
+  [[nodiscard]] std::optional<RecordHistory> find_history(RecordNumber number) const;
   // Returns the inode of a name as this node last saw it, without a lock. Only a hint.
   [[nodiscard]] std::optional<InodeId> guess_inode(RecordNumber number, uint64_t hash,
                                                    std::string_view name) const;

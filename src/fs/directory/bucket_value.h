@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/copy_bytes.h"
 #include "dlm/lock_types.h"
+#include "format/record_history.h"
 
 namespace rollfs {
 
@@ -18,6 +19,7 @@ struct BucketValue {
   uint64_t version = 0;       // Of the committed bucket record.
   // The encoded entries, if the value has them.
   std::optional<Bytes> entries;
+  RecordHistory history;  // Unless it is empty, it follows the first LockValue::kShortSize bytes.
 
   bool operator==(const BucketValue&) const = default;
 };
@@ -44,16 +46,20 @@ inline LockValue encode_bucket_value(const BucketValue& value) {
   const detail::WireBucketValue encoded{
       layout, static_cast<uint8_t>(entries.empty() ? value.entries.has_value() : entries.size()),
       value.bucket_epoch, value.version};
-  std::array<std::byte, LockValue::kShortSize> output{};
+  std::array<std::byte, LockValue::kShortSize + sizeof(DiskHistory)> output{};
   copy_bytes(entries, copy_bytes(as_bytes(encoded), output.begin()));
-  return LockValue(output);
+  copy_bytes(as_bytes(encode_history(value.history)), &output[LockValue::kShortSize]);
+  return LockValue(
+      ByteSpan(output).first(value.history.is_empty() ? LockValue::kShortSize : output.size()));
 }
 
 // Returns nothing for a value that is unset or has an unknown layout.
 inline std::optional<BucketValue> decode_bucket_value(const LockValue& value) {
-  ByteReader reader(value);
+  ByteReader reader(ByteSpan(value).first(LockValue::kShortSize));
   const auto encoded = reader.read<detail::WireBucketValue>();
   BucketValue decoded{encoded.bucket_epoch, encoded.version};
+  decoded.history = decode_history(
+      ByteReader(ByteSpan(value).subspan(LockValue::kShortSize)).read<DiskHistory>());
   if (encoded.layout == detail::BucketValueLayout::kEntries) {
     const ByteSpan entries = reader.read_bytes(encoded.detail);
     decoded.entries.emplace(entries.begin(), entries.end());

@@ -1,6 +1,7 @@
 #include "fs/directory/directory_cache.h"
 
 #include "base/probe.h"
+#include "format/record_copy.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -17,15 +18,24 @@ constexpr uint64_t kTypicalBucketMemorySize = 10 * kKiB;
 
 Directory::Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
                      SectorPtr sector, DirectoryIndexRecord record)
-    : buckets(volume, blocks, TreeKind::kDirectory, id.number, std::move(record.root)),
+    : buckets(volume, blocks, TreeKind::kDirectory, id.number, fields_.history.epoch,
+              std::move(record.root)),
       stable_since(volume.get_loop().get_time()),
       volume_(volume),
+      retention_(blocks.get_retention()),
       id_(id),
       index_record_(index_record),
       sector_(std::move(sector)),
       fields_(record.fields) {}
 
 DirectoryIndexFields& Directory::modify_fields() {
+  if (!fields_.is_removed) {
+    retention_.prepare_change(index_record_, *sector_, fields_.history);
+  }
+  return modify_unversioned_fields();
+}
+
+DirectoryIndexFields& Directory::modify_unversioned_fields() {
   volume_.log.mark_dirty(*this);
   return fields_;
 }
@@ -35,6 +45,14 @@ void Directory::invalidate_bucket_values() {
   if (modify_fields().is_shared) {
     fields_.bucket_epoch = volume_.environment.random.generate_integer();
   }
+}
+
+void Directory::store_times(const SectorPtr& sector, bool is_new_record) {
+  DirectoryTimesRecord record = times;
+  record.history = is_new_record ? RecordHistory{volume_.snapshots.current_epoch}
+                                 : get_record_history(sector->get_content());
+  retention_.prepare_change(fields_.times_record, *sector, record.history);
+  volume_.log.update_sector(sector, MetadataType::kDirectoryTimes, encode_directory_times(record));
 }
 
 void Directory::serialize() {
@@ -299,8 +317,8 @@ Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, ui
                                 *buckets_.create(directory->get_id().number, std::move(claim)));
     }
   }
-  directory->buckets.replace(range.key, range.get_end(), parts);
   directory->invalidate_bucket_values();
+  directory->buckets.replace(range.key, range.get_end(), parts);
   count_probe("fs.bucket_split");
   co_return {};
 }
@@ -317,7 +335,8 @@ std::shared_ptr<Directory> DirectoryCache::create_index(InodeId id, RecordClaim 
   DirectoryIndexRecord record{{.directory = id.number,
                                .modification_time = time,
                                .change_time = time,
-                               .last_writer = volume_.slot},
+                               .last_writer = volume_.slot,
+                               .history = {volume_.snapshots.current_epoch}},
                               std::move(root)};
   auto directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
                                                index_claim.consume(), std::move(record));
@@ -326,13 +345,39 @@ std::shared_ptr<Directory> DirectoryCache::create_index(InodeId id, RecordClaim 
   return directory;
 }
 
+// The copies of a damaged record leak.
+Task<Result<>> DirectoryCache::load_history(RecordNumber number, RecordHistory& history) {
+  if (const std::optional<RecordHistory> cached = buckets_.find_history(number)) {
+    history = *cached;
+  } else if (volume_.has_format_2()) {
+    const Result<SectorPtr> sector = co_await volume_.load_record(number);
+    if (sector) {
+      history = get_record_history((*sector)->get_content());
+    } else if (sector.error().code != kErrorCorrupt && sector.error().code != kErrorMedium) {
+      co_return Failure(sector.error());
+    }
+  }
+  co_return {};
+}
+
 Task<Result<>> DirectoryCache::free_buckets(Directory& directory) {
+  const Epoch removal_epoch = directory.fields_.history.epoch;
+  if (const RecordNumber number = directory.fields_.times_record; number != 0) {
+    CO_TRY(co_await load_history(number, directory.times_history_));
+  }
   for (uint64_t begin = ExtentTree::kEndKey; begin > 0;) {
     begin = CO_TRY(co_await directory.buckets.load_last_leaf());
-    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    std::map<RecordNumber, RecordHistory> histories;
+    std::vector<Task<Result<>>> loads;
+    for (const Extent& range : directory.buckets.find(begin, ExtentTree::kEndKey)) {
+      loads.push_back(load_history(range.value, histories[range.value]));
+    }
+    CO_TRY(co_await run_all(volume_.get_loop(), std::move(loads)));
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kUnversioned));
     for (const Extent& range : directory.buckets.replace(begin, ExtentTree::kEndKey, {})) {
       buckets_.destroy(range.value);
-      space_.get_records().free(range.value, nullptr);
+      space_.get_retention().free_record(range.value, nullptr, histories.at(range.value),
+                                         removal_epoch);
     }
     volume_.log.mark_dirty(directory);
   }
@@ -341,10 +386,12 @@ Task<Result<>> DirectoryCache::free_buckets(Directory& directory) {
 
 void DirectoryCache::destroy(Directory& directory) {
   directory.unlink();
-  for (const RecordNumber record : {directory.index_record_, directory.fields_.times_record}) {
-    if (record != 0) {
-      space_.get_records().free(record, nullptr);
-    }
+  const DirectoryIndexFields& fields = directory.fields_;
+  SnapshotRetention& retention = space_.get_retention();
+  retention.free_record(directory.index_record_, nullptr, fields.history, fields.history.epoch);
+  if (fields.times_record != 0) {
+    retention.free_record(fields.times_record, nullptr, directory.times_history_,
+                          fields.history.epoch);
   }
   directories_.erase(directory.get_id().number);
 }

@@ -18,10 +18,13 @@ class Directory : public Serializable {
 
   [[nodiscard]] InodeId get_id() const { return id_; }
   [[nodiscard]] const DirectoryIndexFields& get_fields() const { return fields_; }
-  // Marks the index dirty, which also covers a change of `buckets`.
+  // As those of Inode. The first precedes each change of `buckets`.
   DirectoryIndexFields& modify_fields();
+  DirectoryIndexFields& modify_unversioned_fields();
   // Call when sharing starts, and when a bucket changes without its own lock.
   void invalidate_bucket_values();
+  // Writes `times` to `sector`, that of the times record. Requires an admission by SpaceManager.
+  void store_times(const SectorPtr& sector, bool is_new_record = false);
 
   ExtentTree buckets;
   // The times record of a shared directory, and its sector while the kDirectoryTimes lock keeps
@@ -47,10 +50,12 @@ class Directory : public Serializable {
   void serialize() override;
 
   Volume& volume_;
+  SnapshotRetention& retention_;
   InodeId id_;
   RecordNumber index_record_;
   SectorPtr sector_;
   DirectoryIndexFields fields_;
+  RecordHistory times_history_;  // Set by DirectoryCache::free_buckets().
   uint64_t bucket_miss_count_ = 0;
 };
 
@@ -87,6 +92,7 @@ class DirectoryCache : private LockHooks {
   Task<> preload(InodeId id);
   // Returns null if the directory is not cached.
   [[nodiscard]] std::shared_ptr<Directory> find(RecordNumber number) const;
+  SpaceManager& get_space() { return space_; }
   [[nodiscard]] size_t get_count() const { return directories_.size(); }
   // As in Filesystem.
   [[nodiscard]] std::optional<TimePoint> get_entries_stable_time(InodeId id) const;
@@ -113,7 +119,7 @@ class DirectoryCache : private LockHooks {
                                           ExtentNode root);
   // Frees the buckets of a removed directory, in transactions of bounded size.
   Task<Result<>> free_buckets(Directory& directory);
-  // Frees the remaining records, in the step that frees the inode.
+  // Frees the remaining records after that, in the step that frees the inode.
   void destroy(Directory& directory);
 
  private:
@@ -135,6 +141,7 @@ class DirectoryCache : private LockHooks {
   Task<Result<LockedBucket>> read_ahead_and_lock(const LockedDirectory& directory, Extent range,
                                                  LockMode mode);
   Task<Result<>> prefetch_buckets(const LockedDirectory& directory, uint64_t begin, uint64_t end);
+  Task<Result<>> load_history(RecordNumber number, RecordHistory& history);
   Task<Result<>> load_bucket(BucketCache::Access access, RecordNumber number);
 
   Volume& volume_;

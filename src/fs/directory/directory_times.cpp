@@ -88,6 +88,7 @@ Task<Result<>> DirectoryTimes::load_record(const LockedDirectory& directory) {
     sector = CO_TRY(co_await volume_.load_record(index.times_record));
   }
   directory->times = CO_TRY(decode_directory_times(sector->get_content()));
+  directory->times.history = {};  // The sector keeps it.
   directory->times_sector = std::move(sector);
   co_return {};
 }
@@ -245,8 +246,7 @@ void DirectoryTimes::update_record(const LockedDirectory& directory, Timestamp t
   // In this order, a scratch change at `time` keeps its writer.
   directory->times =
       merge_times({directory->get_id().number, time, volume_.slot}, get_shared_times(*directory));
-  volume_.log.update_sector(directory->times_sector, MetadataType::kDirectoryTimes,
-                            encode_directory_times(directory->times));
+  directory->store_times(directory->times_sector);
 }
 
 Task<Result<>> DirectoryTimes::publish_time(InodeId id, Timestamp time) {
@@ -271,7 +271,7 @@ Task<Result<>> DirectoryTimes::publish_time_under_lock(InodeId id, Timestamp tim
     CO_TRY(co_await lock_for_reading(directory));
     CO_TRY(co_await lock_record_unless_reached(directory, time));
   }
-  CO_TRY(co_await volume_.log.wait_for_capacity());
+  CO_TRY(co_await directories_.get_space().wait_for_record_change());
   if (directory.times_guard) {
     update_record(directory, time);
   } else if (!index.is_shared) {

@@ -23,7 +23,7 @@ struct WireDirectoryTimesValue {
   uint8_t layout;
   Le64 bucket_epoch;
   Le64 version;
-  std::array<std::byte, kDirectoryTimesSize> payload;
+  std::array<std::byte, kDirectoryTimesSize + sizeof(DiskHistory)> payload;  // Padded with zeros.
 };
 static_assert(sizeof(WireDirectoryTimesValue) <= LockValue::kShortSize);
 
@@ -32,7 +32,7 @@ static_assert(sizeof(WireDirectoryTimesValue) <= LockValue::kShortSize);
 inline LockValue encode_directory_times_value(const DirectoryTimesValue& value) {
   detail::WireDirectoryTimesValue encoded{detail::kDirectoryTimesLayout, value.bucket_epoch,
                                           value.home.version};
-  CHECK(value.home.payload.size() == encoded.payload.size());
+  CHECK(value.home.payload.size() <= encoded.payload.size());
   std::ranges::copy(value.home.payload, encoded.payload.begin());
   return LockValue(as_bytes(encoded));
 }
@@ -43,9 +43,14 @@ inline std::optional<DirectoryTimesValue> decode_directory_times_value(const Loc
   if (encoded.layout != detail::kDirectoryTimesLayout) {
     return std::nullopt;
   }
-  return DirectoryTimesValue{encoded.bucket_epoch,
-                             {MetadataType::kDirectoryTimes, encoded.version,
-                              Bytes(encoded.payload.begin(), encoded.payload.end())}};
+  ByteSpan payload = encoded.payload;
+  if (decode_history(ByteReader(payload.subspan(kDirectoryTimesSize)).read<DiskHistory>())
+          .is_empty()) {
+    payload = payload.first(kDirectoryTimesSize);
+  }
+  return DirectoryTimesValue{
+      encoded.bucket_epoch,
+      {MetadataType::kDirectoryTimes, encoded.version, Bytes(payload.begin(), payload.end())}};
 }
 
 }  // namespace rollfs

@@ -27,7 +27,7 @@ bool DeferredWrites::may_keep_intent(const LockedInode& inode) {
 
 void DeferredWrites::record_intent(Inode& inode, uint64_t offset) {
   count_probe("fs.deferral_started");
-  InodeFields& fields = inode.modify_fields();
+  InodeFields& fields = inode.modify_unversioned_fields();
   fields.write_intent = volume_.kernel_cache.get_deferral_tag();
   fields.first_deferred_offset = inode.deferral.protected_size = offset;
   inode.deferral.has_intent = true;

@@ -40,14 +40,17 @@ size_t interpolate_index(const ExtentNode& node, uint64_t key, KeyRange keys) {
   return is_correct ? guess : find_index(node, key);
 }
 
-// For the leaves of a file.
-bool is_continued_by(const Extent& extent, const Extent& next) {
+// For the leaves of a file. Birth epochs without a snapshot between them are equivalent.
+bool is_continued_by(const Extent& extent, const Extent& next, const SnapshotSet& snapshots) {
+  const auto [first_birth, last_birth] = std::minmax(extent.birth_epoch, next.birth_epoch);
   return extent.is_adjacent_to(next) && extent.is_unwritten == next.is_unwritten &&
-         extent.checksums.empty() == next.checksums.empty();
+         extent.checksums.empty() == next.checksums.empty() &&
+         !snapshots.is_needed({first_birth, last_birth});
 }
 
 void join_extents(Extent& extent, const Extent& next) {
   extent.length += next.length;
+  extent.birth_epoch = std::min(extent.birth_epoch, next.birth_epoch);
   extent.checksums.insert(extent.checksums.end(), next.checksums.begin(), next.checksums.end());
 }
 
@@ -86,8 +89,13 @@ ExtentTree::Node::Node(ExtentTree& owner, ExtentNode node_content)
       children(content.level > 0 ? content.extents.size() : 0) {}
 
 ExtentTree::ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode,
-                       ExtentNode root)
-    : volume_(volume), blocks_(blocks), kind_(kind), inode_(inode), root_(*this, std::move(root)) {}
+                       const Epoch& owner_epoch, ExtentNode root)
+    : volume_(volume),
+      blocks_(blocks),
+      kind_(kind),
+      inode_(inode),
+      owner_epoch_(owner_epoch),
+      root_(*this, std::move(root)) {}
 
 Task<Result<>> ExtentTree::load(uint64_t begin, uint64_t end) {
   std::vector<MissingChild> missing;
@@ -220,6 +228,7 @@ Task<Result<>> ExtentTree::load_child(MissingChild child) {
   }
   parent->children[index] = std::make_unique<Node>(*this, std::move(*content));
   parent->children[index]->block = child.reference.value;
+  parent->children[index]->birth_epoch = child.reference.birth_epoch;
   add_to_cache(*parent->children[index]);
   co_return {};
 }
@@ -299,7 +308,7 @@ void ExtentTree::find_in(const Node& node, uint64_t begin, uint64_t end, Extents
 
 void ExtentTree::mark_changed(Node& node) {
   if (node.block != 0) {
-    blocks_.free({std::exchange(node.block, 0), 1});
+    blocks_.free({std::exchange(node.block, 0), 1}, {node.birth_epoch, owner_epoch_});
   }
   if (node.reservation.get_count() == 0) {
     node.reservation = blocks_.reserve(1);
@@ -365,7 +374,8 @@ void ExtentTree::replace_in_leaf(ExtentNode& leaf, uint64_t begin, uint64_t end,
   std::vector<Extent> old_extents = take_tail(leaf.extents, find_index(leaf, begin));
   const auto append = [&](Extent extent) {
     Extent* last = leaf.extents.empty() ? nullptr : &leaf.extents.back();
-    if (kind_ == TreeKind::kFile && last != nullptr && is_continued_by(*last, extent)) {
+    if (kind_ == TreeKind::kFile && last != nullptr &&
+        is_continued_by(*last, extent, volume_.snapshots)) {
       join_extents(*last, extent);
     } else {
       leaf.extents.push_back(std::move(extent));
@@ -416,8 +426,10 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
   Node& next = *parent.children[index + 1];
   std::vector<Extent>& extents = node.content.extents;
   const size_t joined_count =
-      node.content.level == 0 && is_continued_by(extents.back(), next.content.extents.front()) ? 1
-                                                                                               : 0;
+      node.content.level == 0 &&
+              is_continued_by(extents.back(), next.content.extents.front(), volume_.snapshots)
+          ? 1
+          : 0;
   if (get_encoded_size(extents) + get_encoded_size(next.content.extents) >
       get_max_node_size() + (joined_count * kEncodedExtentSize)) {
     return;
@@ -517,6 +529,7 @@ void ExtentTree::serialize_children(Node& node) {
     const BlockPointer pointer = blocks_.write_metadata_block(
         child->reservation, volume_.get_device(), metadata, !reference.checksums.empty());
     reference.value = child->block = pointer.block;
+    reference.birth_epoch = child->birth_epoch = owner_epoch_;
     std::ranges::fill(reference.checksums, pointer.checksum);
     child->sequence = volume_.log.get_running_sequence();
     add_to_cache(*child);

@@ -30,7 +30,9 @@ class ExtentTree {
                                   std::min(2 * block_count, mapped_count / kMinBlocksPerNode);
   }
 
-  ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode, ExtentNode root);
+  // Nodes are born and freed in `owner_epoch`, that of the record with the root.
+  ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode,
+             const Epoch& owner_epoch, ExtentNode root);
 
   // For a file only.
   void enable_eviction(ExtentNodeCache& cache) { cache_ = &cache; }
@@ -54,7 +56,8 @@ class ExtentTree {
   // True if the loaded leaf of `key` can take `count` more extents without a further node.
   [[nodiscard]] bool has_leaf_capacity(uint64_t key, size_t count) const;
   // Replaces the mappings of the range with `inserted`, which lie within it, and returns the old
-  // ones. Requires a reservation from SpaceManager::reserve(), and the owner to become dirty.
+  // ones. Requires a reservation from SpaceManager::reserve(), and a preceding modify_fields() of
+  // the owner.
   Extents replace(uint64_t begin, uint64_t end, const Extents& inserted);
 
   // Joins the loaded nodes of a file's range with their loaded neighbors, where both fit into one.
@@ -78,6 +81,7 @@ class ExtentTree {
     ExtentNode content;
     std::vector<std::unique_ptr<Node>> children;  // Parallel to the extents; null if not loaded.
     BlockNumber block = 0;                        // 0 for the root and for a changed node.
+    Epoch birth_epoch = 0;                        // Of `block`.
     uint64_t sequence = 0;                        // Of the transaction that writes `block`.
     Reservation reservation;                      // One block for a changed node.
   };
@@ -124,6 +128,7 @@ class ExtentTree {
   TreeKind kind_;
   ExtentNodeCache* cache_ = nullptr;
   RecordNumber inode_;
+  const Epoch& owner_epoch_;
   // False once a change has met a leaf that a release before 1.2.1 filled without a spare entry.
   // Truncations and overwrites have no block to split such a leaf.
   bool keeps_spare_entries_ = true;

@@ -277,11 +277,16 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   if (layout.unwritten_count > 0 && !replaces_unwritten) {
     CO_TRY(co_await targets.add_unwritten_blocks(inode.extents, chunk_begin, end_block));
   }
-  if (count_unreserved_holes(inode, layout) == 0) {
+  // A snapshot or release_blocks() can change the result during the wait.
+  const auto needs_space = [&] {
+    return count_unreserved_holes(inode, layout) > 0 ||
+           inode.has_retained_block(first_block, end_block);
+  };
+  if (!needs_space()) {
     overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(
         layout.written_count + (replaces_unwritten ? layout.unwritten_count : 0)));
   }
-  if (count_unreserved_holes(inode, layout) > 0) {
+  if (needs_space()) {
     co_return make_error(ENOSPC);
   }
 
@@ -383,7 +388,7 @@ Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverw
         !inode.extents.find(extent.key, extent.key + 1).front().checksums.empty();
     space_.get_blocks().reallocate(blocks);
     extent.checksums = space_.get_blocks().stage_blocks(blocks.first, part.data, has_checksums);
-    free_blocks(replace_extents(inode, extent.key, extent.get_end(), {extent}));
+    free_blocks(inode, replace_extents(inode, extent.key, extent.get_end(), {extent}));
     inode.data.insert_clean(extent.key, std::move(part.data), volume_.log.get_running_sequence());
   }
   inode.modify_fields();  // For the merge, also if every part was withheld.
@@ -396,7 +401,8 @@ Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverw
 // Requires the extents of the blocks, and of the one before them, to be loaded.
 void FileData::stage_blocks(Inode& inode, uint64_t first_block, Buffer data,
                             Reservation& reservation, StagingOptions options) {
-  free_blocks(stage_and_map_blocks(inode, first_block, std::move(data), reservation, options));
+  free_blocks(inode,
+              stage_and_map_blocks(inode, first_block, std::move(data), reservation, options));
 }
 
 // Writing unwritten blocks in place is atomic, because they read as zeros until the commit. The
@@ -407,8 +413,9 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
                                        Reservation& reservation, StagingOptions options) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
   const auto is_written_in_place = [&](const Extent& part) {
-    return part.is_unwritten ? !options.replaces_unwritten
-                             : volume_.log.has_staged_blocks(part.value, part.length);
+    return part.is_unwritten
+               ? !options.replaces_unwritten
+               : volume_.log.has_staged_blocks(part.value, part.length) && !inode.is_retained(part);
   };
   BlockNumber goal = choose_goal(inode, first_block);
   Extents extents;
@@ -432,7 +439,7 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
   }
   allocate_until(end_block);
 
-  Extents replaced = replace_extents(inode, first_block, end_block, extents);
+  Extents replaced = replace_extents(inode, first_block, end_block, std::move(extents));
   replaced.erase(std::ranges::remove_if(replaced, is_written_in_place).begin(), replaced.end());
   inode.data.insert_clean(first_block, std::move(data), volume_.log.get_running_sequence());
   update_dirty_reservation(inode);
@@ -446,13 +453,13 @@ BlockNumber FileData::choose_goal(const Inode& inode, uint64_t block) {
 }
 
 // Returns the previous extents of the range, whose blocks the caller frees or has reused.
-Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
-                                  const Extents& inserted) {
+Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end, Extents inserted) {
   InodeFields& fields = inode.modify_fields();
-  Extents replaced = inode.extents.replace(begin, end, inserted);
-  for (const Extent& extent : inserted) {
+  for (Extent& extent : inserted) {
+    extent.birth_epoch = extent.is_unwritten ? 0 : fields.history.epoch;
     fields.block_count += extent.length;
   }
+  Extents replaced = inode.extents.replace(begin, end, inserted);
   for (const Extent& extent : replaced) {
     fields.block_count -= extent.length;
   }
@@ -460,9 +467,10 @@ Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end,
   return replaced;
 }
 
-void FileData::free_blocks(const Extents& extents) {
+void FileData::free_blocks(const Inode& inode, const Extents& extents) {
   for (const Extent& extent : extents) {
-    space_.get_blocks().free({extent.value, extent.length});
+    space_.get_blocks().free({extent.value, extent.length},
+                             {extent.birth_epoch, inode.get_fields().history.epoch});
   }
 }
 

@@ -465,7 +465,7 @@ Task<Result<>> FileData::write_back(Inode& inode) {
     block = run.first_block + run.data.size() / kBlockSize;
     CO_TRY(co_await inode.extents.load(run.first_block - std::min<uint64_t>(run.first_block, 1),
                                        block));
-    const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+    const Reservation reservation = CO_TRY(co_await space_.reserve(0, get_reclaim_priority(inode)));
     inode.journaled_hole_count -= inspect_blocks(inode.extents, run.first_block, block).hole_count;
     stage_blocks(inode, run.first_block, std::move(run.data), inode.dirty_reservation);
   }
@@ -599,7 +599,8 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/begin != ExtentTree::kEndKey));
     const Result<uint64_t> last_leaf = co_await inode.extents.load_last_leaf();
     if (!last_leaf && last_leaf.error().code == kErrorCorrupt && end_block == 0) {
-      const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+      const Reservation reservation =
+          CO_TRY(co_await space_.reserve(0, get_reclaim_priority(inode)));
       log_warning("removed a damaged part of inode {}, whose space only a repair can free: {}",
                   inode.get_id().number, last_leaf.error().to_string());
       inode.modify_fields();
@@ -611,13 +612,13 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     // A step that changes only the inode needs no block, so it can refill an exhausted reserve.
     Reservation reservation;
     if (inode.extents.get_root_level() <= (begin == leaf_begin ? 1 : 0)) {
-      CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+      CO_TRY(co_await space_.wait_for_admission(get_reclaim_priority(inode)));
     } else {
-      reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+      reservation = CO_TRY(co_await space_.reserve(0, get_reclaim_priority(inode)));
     }
-    free_blocks(replace_extents(inode, begin, ExtentTree::kEndKey, {}));
+    free_blocks(inode, replace_extents(inode, begin, ExtentTree::kEndKey, {}));
   }
-  InodeFields& fields = inode.modify_fields();
+  InodeFields& fields = inode.modify_unversioned_fields();
   fields.has_extents_past_end = false;
   if (end_block == 0) {
     fields.block_count = 0;  // It still includes the extents of damaged nodes.

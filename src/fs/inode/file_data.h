@@ -166,9 +166,12 @@ class FileData : private LockHooks {
   Extents stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                Reservation& reservation, StagingOptions options);
   static BlockNumber choose_goal(const Inode& inode, uint64_t block);
-  static Extents replace_extents(Inode& inode, uint64_t begin, uint64_t end,
-                                 const Extents& inserted);
-  void free_blocks(const Extents& extents);
+  static Extents replace_extents(Inode& inode, uint64_t begin, uint64_t end, Extents inserted);
+  static SpacePriority get_reclaim_priority(const Inode& inode) {
+    return inode.get_fields().link_count > 0 ? SpacePriority::kReclaim
+                                             : SpacePriority::kUnversioned;
+  }
+  void free_blocks(const Inode& inode, const Extents& extents);
 
   // file_pins.cpp
   // Returns InodeFields::owners as of the store of `header` at offset 0, if that affects them.
@@ -188,6 +191,7 @@ class FileData : private LockHooks {
   Task<Result<Reservation>> prepare_zeroing(Inode& inode, Extents& extents, uint64_t begin,
                                             uint64_t end);
   Task<Result<Buffer>> copy_with_zeros(Inode& inode, uint64_t offset, size_t size);
+  Task<Result<>> make_unwritten(Inode& inode, Extents extents, uint64_t begin, uint64_t end);
   Task<Result<>> finish_hole(Inode& inode);
 
   Volume& volume_;

@@ -55,7 +55,7 @@ Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
     if (inode->has_abandoned_write_intent()) {
       inode->set_data_loss(DataLoss::kUnreported);
     }
-    inode->modify_fields().write_intent = mount_tag;
+    inode->modify_unversioned_fields().write_intent = mount_tag;
     inode->own_write_intent = volume_.log.get_commit_mark();
   }
   // Only a link can publish an orphan, and its commit includes the intent.
@@ -73,7 +73,7 @@ Task<Result<>> FileData::clear_write_intent(const std::shared_ptr<Inode>& inode)
   return and_then(volume_.log.wait_for_capacity(), [this, inode] {
     if (!pins_.contains(inode->get_id()) && std::exchange(inode->own_write_intent, {}) &&
         inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
-      inode->modify_fields().write_intent = 0;
+      inode->modify_unversioned_fields().write_intent = 0;
     }
     return Result<>();
   });

@@ -151,8 +151,10 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
   QuotaReservation quota =
       CO_TRY(co_await quotas_.reserve(make_block_charge(inode, layout.hole_count)));
-  if (!layout.holes.empty()) {
-    CO_TRY(co_await space_.check_free_space(layout.hole_count));
+  if (const uint64_t block_count =
+          layout.hole_count + (change.zeroes_data ? inode.count_retained_blocks(begin, end) : 0);
+      block_count > 0) {
+    CO_TRY(co_await space_.check_free_space(block_count));
   } else if (!change.zeroes_data) {
     co_return {};
   }
@@ -210,6 +212,11 @@ Task<Result<InPlaceOverwrite>> FileData::stage_zeroed_blocks(Inode& inode,
     co_return overwrite;
   }
   overwrite.borrowed = CO_TRY(co_await space_.borrow_blocks(blocks.size()));
+  for (const FileCache::Run& run : blocks) {
+    if (inode.has_retained_block(run.first_block, run.first_block + 1)) {
+      co_return make_error(ENOSPC);
+    }
+  }
   count_probe("fs.block_zeroed_in_place");
   for (const FileCache::Run& run : blocks) {
     const Extent extent = inode.extents.find(run.first_block, run.first_block + 1).front();
@@ -232,6 +239,9 @@ Task<Result<Reservation>> FileData::prepare_zeroing(Inode& inode, Extents& exten
     if (reservation || reservation.error().code != ENOSPC) {
       co_return reservation;
     }
+    if (inode.has_retained_block(begin, std::min(end, extents.back().get_end()))) {
+      co_return co_await space_.reserve(0, get_reclaim_priority(inode));
+    }
     for (const Extent& extent : extents) {
       const Extent part = extent.clip_to(begin, end);
       for (uint64_t block = part.key; is_partial(extent) && block < part.get_end();
@@ -244,7 +254,7 @@ Task<Result<Reservation>> FileData::prepare_zeroing(Inode& inode, Extents& exten
     }
     extents.erase(std::ranges::remove_if(extents, is_partial).begin(), extents.end());
   }
-  co_return co_await space_.reserve(0, SpacePriority::kReclaim);
+  co_return co_await space_.reserve(0, get_reclaim_priority(inode));
 }
 
 // Makes the bytes [begin, end) read as zeros, in its last step: it rewrites the partly covered
@@ -291,6 +301,40 @@ Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, si
   co_return block;
 }
 
+// `extents` are those of one leaf that overlap [begin, end). Unwritten blocks can be written in
+// place, so new ones replace those that a snapshot retains. If other calls have exhausted the space
+// or the quota since preallocate(), their range stays a hole.
+Task<Result<>> FileData::make_unwritten(Inode& inode, Extents extents, uint64_t begin,
+                                        uint64_t end) {
+  Reservation reservation = CO_TRY(co_await prepare_zeroing(inode, extents, begin, end));
+  if (extents.empty()) {
+    co_return {};
+  }
+  Extents unwritten;
+  Extents retained;
+  for (Extent& extent : extents) {
+    extent = extent.clip_to(begin, end);
+    if (inode.has_retained_block(extent.key, extent.get_end())) {
+      retained.push_back(extent);
+    } else {
+      unwritten.push_back(extent.to_unwritten());
+    }
+  }
+  replace_extents(inode, extents.front().key, extents.back().get_end(), std::move(unwritten));
+  free_blocks(inode, retained);
+  inode.zeroing_sequence = volume_.log.get_running_sequence();
+  reservation = {};
+  for (const Extent& extent : retained) {
+    count_probe("fs.retained_range_zeroed");
+    Result<QuotaReservation> quota =
+        co_await quotas_.reserve(make_block_charge(inode, extent.length));
+    if (!quota || !co_await allocate_unwritten(inode, extent.key, extent.get_end(), *quota)) {
+      break;
+    }
+  }
+  co_return {};
+}
+
 // Each step changes at most one leaf, which bounds its transaction.
 Task<Result<>> FileData::finish_hole(Inode& inode) {
   const uint64_t end = inode.get_fields().hole_end;
@@ -303,22 +347,15 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     const uint64_t step_begin = std::max(begin, extents.front().key);
     begin = std::min(end, extents.back().get_end());
     if (inode.get_fields().hole_keeps_blocks) {
-      const Reservation reservation =
-          CO_TRY(co_await prepare_zeroing(inode, extents, step_begin, end));
-      for (Extent& extent : extents) {
-        extent = extent.clip_to(step_begin, end).to_unwritten();
-      }
-      if (!extents.empty()) {
-        replace_extents(inode, extents.front().key, extents.back().get_end(), extents);
-        inode.zeroing_sequence = volume_.log.get_running_sequence();
-      }
+      CO_TRY(co_await make_unwritten(inode, std::move(extents), step_begin, end));
     } else {
-      const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
+      const Reservation reservation =
+          CO_TRY(co_await space_.reserve(0, get_reclaim_priority(inode)));
       count_probe("fs.hole_leaf_freed");
-      free_blocks(replace_extents(inode, step_begin, begin, {}));
+      free_blocks(inode, replace_extents(inode, step_begin, begin, {}));
     }
   }
-  InodeFields& fields = inode.modify_fields();
+  InodeFields& fields = inode.modify_unversioned_fields();
   fields.hole_begin = fields.hole_end = 0;
   fields.hole_keeps_blocks = false;
   co_return {};

@@ -1,6 +1,7 @@
 #include "fs/inode/inode_cache.h"
 
 #include "base/probe.h"
+#include "format/record_copy.h"
 #include "fs/inode/hole_reservation.h"
 #include "fs/policy/hint.h"
 #include "runtime/continuation.h"
@@ -33,10 +34,14 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
 
 Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCache& node_cache,
              QuotaLedger& ledger, RecordNumber number, SectorPtr sector, InodeRecord record)
-    : extents(volume, blocks, TreeKind::kFile, number, std::move(record.root)),
-      xattrs(volume, blocks, number, {record.fields.xattr_block, record.fields.xattr_checksum}),
+    : extents(volume, blocks, TreeKind::kFile, number, fields_.history.epoch,
+              std::move(record.root)),
+      xattrs(volume, blocks, number, fields_.history.epoch,
+             {record.fields.xattr_block, record.fields.xattr_checksum},
+             record.fields.xattr_birth_epoch),
       data(cache),
       volume_(volume),
+      retention_(blocks.get_retention()),
       number_(number),
       sector_(std::move(sector)),
       fields_(record.fields),
@@ -44,13 +49,42 @@ Inode::Inode(Volume& volume, BlockPool& blocks, DataCache& cache, ExtentNodeCach
   extents.enable_eviction(node_cache);
 }
 
+// An orphan keeps the epoch of its unlink, so no snapshot retains what it gets afterward.
 InodeFields& Inode::modify_fields() {
+  if (fields_.link_count > 0) {
+    retention_.prepare_change(number_, *sector_, fields_.history);
+  }
+  return modify_unversioned_fields();
+}
+
+InodeFields& Inode::modify_unversioned_fields() {
   volume_.log.mark_dirty(*this);
   return fields_;
 }
 
+void Inode::enter_current_epoch() {
+  Epoch& epoch = modify_unversioned_fields().history.epoch;
+  epoch = std::max(epoch, volume_.snapshots.current_epoch);
+}
+
+bool Inode::is_retained(const Extent& extent) const {
+  const SnapshotSet& snapshots = volume_.snapshots;
+  const Epoch end_epoch = fields_.link_count > 0 ? snapshots.current_epoch : fields_.history.epoch;
+  return !extent.is_unwritten && snapshots.is_needed({extent.birth_epoch, end_epoch});
+}
+
+uint64_t Inode::count_retained_blocks(uint64_t begin, uint64_t end) const {
+  uint64_t count = 0;
+  for (const Extent& extent : extents.find(begin, end)) {
+    if (is_retained(extent)) {
+      count += std::min(end, extent.get_end()) - std::max(begin, extent.key);
+    }
+  }
+  return count;
+}
+
 void Inode::set_data_loss(DataLoss state) {
-  modify_fields().data_loss = state;
+  modify_unversioned_fields().data_loss = state;
   if (has_abandoned_write_intent()) {
     fields_.write_intent = 0;
   }
@@ -106,6 +140,7 @@ void Inode::serialize() {
   const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/fields_.has_format_2);
   fields_.xattr_block = pointer.block;
   fields_.xattr_checksum = pointer.checksum;
+  fields_.xattr_birth_epoch = xattrs.get_birth_epoch();
   volume_.log.update_sector(sector_, MetadataType::kInode,
                             encode_inode(fields_, extents.serialize()));
 }
@@ -326,7 +361,7 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                        claim.consume(), InodeRecord{fields, {}});
   inode->xattrs.replace(std::move(xattrs));
-  volume_.log.mark_dirty(*inode);
+  inode->enter_current_epoch();
   inode->update_charge();
   inodes_[number] = inode;
   return inode;
@@ -336,9 +371,10 @@ void InodeCache::destroy(Inode& inode) {
   inode.unlink();
   inode.charge_.update({}, 0);
   inode.xattrs.replace({});
+  const RecordHistory history = inode.fields_.history;
   // A free record has no content, so a file that lives between two commits leaves no net change.
-  volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, {});
-  records_.free(inode.number_, inode.sector_);
+  volume_.log.update_sector(inode.sector_, MetadataType::kFreeRecord, encode_free_record(history));
+  blocks_.get_retention().free_record(inode.number_, inode.sector_, history, history.epoch);
   inodes_.erase(inode.get_id().number);
 }
 

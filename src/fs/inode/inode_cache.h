@@ -70,8 +70,19 @@ class Inode : public Serializable {
   [[nodiscard]] uint64_t get_dirty_hole_count() const {
     return std::min(journaled_hole_count, data.get_dirty_block_count());
   }
-  // Marks the inode dirty, which also covers a change of `extents` or `xattrs`.
+  // Marks the inode dirty, and copies it for the snapshots. Precedes each change of `extents` or
+  // `xattrs`. Unless the inode is an orphan, it requires an admission by SpaceManager.
   InodeFields& modify_fields();
+  // For the fields that no reader of a snapshot uses. Makes no copy, and so needs no admission.
+  InodeFields& modify_unversioned_fields();
+  // Call it when an orphan gets a link. No snapshot has its earlier states.
+  void enter_current_epoch();
+  // True if a snapshot has one of the loaded blocks [begin, end), which must then keep its content.
+  [[nodiscard]] bool has_retained_block(uint64_t begin, uint64_t end) const {
+    return count_retained_blocks(begin, end) > 0;
+  }
+  [[nodiscard]] uint64_t count_retained_blocks(uint64_t begin, uint64_t end) const;
+  [[nodiscard]] bool is_retained(const Extent& extent) const;
   // Call before a change that is durable on return releases its guard to wait for the commit. Until
   // then a crash can undo it, so no call may report it.
   void record_pending_commit() { pending_commit_ = volume_.log.get_commit_mark(); }
@@ -142,6 +153,7 @@ class Inode : public Serializable {
   void serialize() override;
 
   Volume& volume_;
+  SnapshotRetention& retention_;
   RecordNumber number_;
   SectorPtr sector_;
   InodeFields fields_;
@@ -160,9 +172,8 @@ struct LockedInode {
 
 class InodeCache {
  public:
-  InodeCache(Volume& volume, BlockPool& blocks, RecordPool& records, DataCache& cache,
-             QuotaLedger& ledger)
-      : volume_(volume), blocks_(blocks), records_(records), cache_(cache), ledger_(ledger) {}
+  InodeCache(Volume& volume, BlockPool& blocks, DataCache& cache, QuotaLedger& ledger)
+      : volume_(volume), blocks_(blocks), cache_(cache), ledger_(ledger) {}
 
   // Fails with ESTALE if the record no longer holds that inode. In PR, waits for a pending commit.
   Task<Result<LockedInode>> lock(InodeId id, LockMode mode);
@@ -220,7 +231,6 @@ class InodeCache {
 
   Volume& volume_;
   BlockPool& blocks_;
-  RecordPool& records_;
   DataCache& cache_;
   QuotaLedger& ledger_;
   ExtentNodeCache node_cache_;

@@ -27,7 +27,8 @@ const std::string* XattrStore::find(std::string_view name) const {
 
 void XattrStore::replace(Xattrs xattrs) {
   if (pointer_.block != 0) {
-    blocks_.free({std::exchange(pointer_, {}).block, 1});
+    blocks_.free({std::exchange(pointer_, {}).block, 1},
+                 {std::exchange(birth_epoch_, 0), owner_epoch_});
   }
   xattrs_ = std::move(xattrs);
   reservation_ = xattrs_.empty() ? Reservation() : blocks_.reserve(1);
@@ -37,6 +38,7 @@ BlockPointer XattrStore::serialize(bool has_checksum) {
   if (pointer_.block == 0 && !xattrs_.empty()) {
     pointer_ = blocks_.write_metadata_block(reservation_, volume_.get_device(),
                                             encode_xattrs(xattrs_), has_checksum);
+    birth_epoch_ = owner_epoch_;
   }
   return pointer_;
 }

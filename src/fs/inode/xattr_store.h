@@ -9,8 +9,15 @@ namespace rollfs {
 class XattrStore {
  public:
   // The block of `pointer` is 0 if there is no attribute.
-  XattrStore(Volume& volume, BlockPool& blocks, RecordNumber inode, BlockPointer pointer)
-      : volume_(volume), blocks_(blocks), inode_(inode), pointer_(pointer) {}
+  // A block is born and freed in `owner_epoch`, that of the inode.
+  XattrStore(Volume& volume, BlockPool& blocks, RecordNumber inode, const Epoch& owner_epoch,
+             BlockPointer pointer, Epoch birth_epoch)
+      : volume_(volume),
+        blocks_(blocks),
+        inode_(inode),
+        owner_epoch_(owner_epoch),
+        pointer_(pointer),
+        birth_epoch_(birth_epoch) {}
 
   [[nodiscard]] bool is_empty() const { return pointer_.block == 0 && xattrs_.empty(); }
   [[nodiscard]] bool is_loaded() const { return pointer_.block == 0 || !xattrs_.empty(); }
@@ -25,12 +32,15 @@ class XattrStore {
   void replace(Xattrs xattrs);
   // Stages the block if it has changed, and returns its pointer for the record of the owner.
   BlockPointer serialize(bool has_checksum);
+  [[nodiscard]] Epoch get_birth_epoch() const { return birth_epoch_; }
 
  private:
   Volume& volume_;
   BlockPool& blocks_;
   RecordNumber inode_;
-  BlockPointer pointer_;     // Block 0 after a change.
+  const Epoch& owner_epoch_;
+  BlockPointer pointer_;  // Block 0 after a change.
+  Epoch birth_epoch_;
   Xattrs xattrs_;            // Empty while the block is not loaded.
   Reservation reservation_;  // One block after a change.
 };

@@ -201,7 +201,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   if (changes.size) {
     overwrite = CO_TRY(co_await files_.resize(inode, *changes.size));
   } else {
-    CO_TRY(co_await volume_.log.wait_for_capacity());
+    CO_TRY(co_await space_.wait_for_record_change());
   }
 
   record_logged_change(volume_, changes.receipt, id);

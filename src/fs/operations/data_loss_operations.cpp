@@ -9,9 +9,9 @@ Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mo
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   CO_TRY(co_await volume_.log.wait_for_capacity());
   if (inode->has_abandoned_write_intent() && inode->get_fields().write_intent == mount_tag) {
-    inode->modify_fields().write_intent = 0;
+    inode->modify_unversioned_fields().write_intent = 0;
     if (inode->get_fields().data_loss != DataLoss::kUnreported) {  // Else it precedes the intent.
-      inode->modify_fields().first_deferred_offset.reset();
+      inode->modify_unversioned_fields().first_deferred_offset.reset();
     }
     CO_TRY(co_await volume_.log.commit());
   }

@@ -170,8 +170,8 @@ Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory,
   if (apply_hint(volume_, change_count >= kWriterChangesToShare)) {
     co_return co_await start_sharing(directory);
   }
-  directory->modify_fields().last_writer = volume_.slot;
-  directory->modify_fields().writer_change_count = change_count;
+  directory->modify_unversioned_fields().last_writer = volume_.slot;
+  directory->modify_unversioned_fields().writer_change_count = change_count;
   co_return {};
 }
 
@@ -185,7 +185,8 @@ Task<Result<>> DirectorySharing::start_sharing(const LockedDirectory& directory)
   }
   CO_TRY(co_await space_.wait_for_admission(SpacePriority::kRemoval));
   DirectoryIndexFields& fields = directory->modify_fields();
-  if (!sector) {
+  const bool is_new_record = !sector;
+  if (is_new_record) {
     fields.times_record = claim.get_number();
     sector = claim.consume();
   }
@@ -194,8 +195,7 @@ Task<Result<>> DirectorySharing::start_sharing(const LockedDirectory& directory)
   fields.writer_change_count = 0;
   directory->times = {fields.directory, {}, volume_.slot, volume_.get_timestamp()};
   directory->times_sector = nullptr;
-  volume_.log.update_sector(sector, MetadataType::kDirectoryTimes,
-                            encode_directory_times(directory->times));
+  directory->store_times(sector, is_new_record);
   volume_.kernel_cache.invalidate_attributes(directory->get_id());
   count_probe("fs.directory_shared");
   co_return {};
@@ -256,7 +256,7 @@ Task<Result<>> DirectorySharing::end_sharing(LockedDirectory& directory) {
     co_return {};
   }
   CO_TRY(co_await times_.lock_for_reading(directory));
-  CO_TRY(co_await volume_.log.wait_for_capacity());
+  CO_TRY(co_await space_.wait_for_record_change());
   const Timestamp shared_time = times_.report_shared_time(*directory);
   DirectoryIndexFields& fields = directory->modify_fields();
   if (shared_time > fields.change_time) {

@@ -33,7 +33,7 @@ bool SharedMemoryRecovery::try_set_transaction_state(InodeId id, bool is_running
   if ((inode->get_fields().owners.writer == own_id) == is_running) {
     return false;
   }
-  inode->modify_fields().owners.writer = is_running ? own_id : NodeId{};
+  inode->modify_unversioned_fields().owners.writer = is_running ? own_id : NodeId{};
   return true;
 }
 
@@ -94,8 +94,9 @@ Task<Result<>> SharedMemoryRecovery::recover_shared_memory(InodeId id, InodeId d
   } else {
     CO_TRY(co_await services_.volume.log.wait_for_capacity());
   }
-  inode->modify_fields().owners = {has_writer_failed ? NodeId{} : fields.owners.writer,
-                                   failed.reader_tag != 0 ? 0 : fields.owners.reader_tag};
+  inode->modify_unversioned_fields().owners = {
+      has_writer_failed ? NodeId{} : fields.owners.writer,
+      failed.reader_tag != 0 ? 0 : fields.owners.reader_tag};
   if (overwrite) {
     CO_TRY(co_await services_.files.finish_overwrite(*inode, std::move(*overwrite)));
   }

@@ -141,7 +141,12 @@ std::vector<Checksum> BlockPool::stage_blocks(BlockNumber first_block, const Buf
   return to_checksums(hashes);
 }
 
-void BlockPool::free(BlockRange range) {
+void BlockPool::free(BlockRange range, EpochRange epochs) {
+  if (volume_.snapshots.is_needed(epochs)) {
+    retention_.add_entry(
+        {SlotEntryKind::kRetainedBlocks, range.first, static_cast<uint32_t>(range.count), epochs});
+    return;
+  }
   if (superblock_.has_shared_blocks) {
     return;  // Another file may own them too. The next repair frees them.
   }

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "format/block_checksum.h"
-#include "fs/space/slot_table.h"
+#include "fs/space/snapshot_retention.h"
 
 namespace rollfs {
 
@@ -52,12 +52,15 @@ class BlockPool {
   static constexpr size_t kMaxReservedEntryCount = 2048;
 
   // Freed blocks beyond `max_count` bypass the pool, so that a failure does not withhold them.
-  BlockPool(Volume& volume, SlotTable& table, uint64_t max_count)
+  BlockPool(Volume& volume, SlotTable& table, SnapshotRetention& retention, uint64_t max_count)
       : volume_(volume),
         superblock_(volume.superblock),
         log_(volume.log),
         table_(table),
+        retention_(retention),
         max_count_(max_count) {}
+
+  SnapshotRetention& get_retention() { return retention_; }
 
   // Returns the number of blocks that are reusable now and not reserved.
   uint64_t get_available_count();
@@ -94,9 +97,11 @@ class BlockPool {
   // none without `has_checksums`.
   std::vector<Checksum> stage_blocks(BlockNumber first_block, const Buffer& data,
                                      bool has_checksums);
-  void free(BlockRange range);
-  // As free(), but withholds the blocks from the pool. After a crash they are free. Otherwise the
-  // caller passes them to reallocate(), once the running transaction has settled.
+  // Retains the blocks instead if a snapshot is in `epochs`, during which their owner had them.
+  void free(BlockRange range, EpochRange epochs);
+  // As free() for blocks that no snapshot needs, but withholds the blocks from the pool. After a
+  // crash they are free. Otherwise the caller passes them to reallocate(), once the running
+  // transaction has settled.
   OwnedRange free_and_withhold(BlockRange range);
   void reallocate(const OwnedRange& range);
 
@@ -142,6 +147,7 @@ class BlockPool {
   const Superblock& superblock_;
   WriteAheadLog& log_;
   SlotTable& table_;
+  SnapshotRetention& retention_;
   uint64_t max_count_;
   std::map<BlockNumber, OwnedRange> ranges_;
   std::set<std::pair<uint64_t, BlockNumber>> ranges_by_count_;

@@ -166,6 +166,7 @@ bool OrphanReclaimer::is_linkable(const Inode& inode) const {
 // The reference of the caller keeps the task from getting the open lock, so it has changed nothing.
 // After a rejoin, the entry stays with its adopter until that gets the lock.
 void OrphanReclaimer::cancel_reclaim(Inode& inode) {
+  inode.enter_current_epoch();
   const auto entry = temporary_files_.extract(inode.get_id());
   if (entry.empty()) {
     return;
@@ -287,7 +288,7 @@ Task<Result<OrphanReclaimer::DeferralMark>> OrphanReclaimer::mark_deferral(Inode
     co_return DeferralMark::kNotNeeded;
   }
   // Also takes the space lock, whose holders learn that another node has run out of space.
-  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
   const Duration remaining_time = space_.get_grace_period().get_remaining_time(kind);
   if (remaining_time <= 0s) {
     co_return DeferralMark::kNotNeeded;
@@ -329,8 +330,8 @@ Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
   LockedDirectory directory;
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   if (inode->get_fields().link_count != 0 && inode->get_fields().is_temporary) {
-    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
-    inode->modify_fields().is_temporary = false;
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
+    inode->modify_unversioned_fields().is_temporary = false;
     table_.erase(position);
     co_return {};
   }
@@ -347,7 +348,7 @@ Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
     inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   }
   CO_TRY(co_await files_.remove_all_data(*inode));
-  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
   table_.erase(position);
   if (inode->is_directory()) {
     directories_.destroy(*directory);

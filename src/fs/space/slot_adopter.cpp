@@ -85,6 +85,8 @@ void SlotAdopter::take_entry(TablePosition position) {
     orphans_.adopt(position);
   } else if (entry.kind == SlotEntryKind::kQuota) {
     quotas_.get_ledger().adopt_entry(position);
+  } else if (is_retention_kind(entry.kind)) {
+    space_.get_retention().adopt_entry(position);
   } else if (entry.kind == SlotEntryKind::kWriteTarget) {
     table_.erase(position);
   }
@@ -136,7 +138,7 @@ Task<Result<>> SlotAdopter::adopt_quota_shares(SlotTable& source) {
     }
   }
   for (const auto& [key, positions] : shares) {
-    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
     for (const TablePosition position : positions) {
       take_entry(table_.insert(source.get_entry(position)));
       source.erase(position);
@@ -183,7 +185,7 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   std::vector<TablePosition> positions = source.list_positions();
   std::ranges::reverse(positions);
   for (size_t begin = 0; begin < positions.size(); begin += kEntriesPerTransaction) {
-    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+    CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
     // Adopted orphans must stay below the half of the table at which this node's own calls fail.
     // Close to it, a batch therefore waits for the reclaim of the previous one.
     const bool is_excess = table_.get_header().entry_count > table_.get_capacity() * 7 / 16;

@@ -79,7 +79,8 @@ Task<Result<>> SlotTable::drop_unused_units() {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     const SlotEntryKind kind = get_entry(position).kind;
     if (kind == SlotEntryKind::kFreeBlocks || kind == SlotEntryKind::kSurplusBlocks ||
-        kind == SlotEntryKind::kFreeRecord) {
+        kind == SlotEntryKind::kFreeRecord || kind == SlotEntryKind::kRetainedBlocks ||
+        kind == SlotEntryKind::kRetainedRecord) {
       erase(position);
     }
   }

@@ -53,15 +53,14 @@ TableLimit get_table_limit(SpacePriority priority) {
   if (priority == SpacePriority::kGrowth) {
     return {4, 5s};
   }
-  return {priority == SpacePriority::kReclaim ? 6U : 5U, kMaxCongestionDuration};
+  if (priority == SpacePriority::kSystem) {
+    return {7, kMaxCongestionDuration};
+  }
+  return {priority >= SpacePriority::kReclaim ? 6U : 5U, kMaxCongestionDuration};
 }
 
 size_t get_max_entry_count(const SlotTable& table, SpacePriority priority) {
   return table.get_capacity() * get_table_limit(priority).eighths / 8;
-}
-
-uint64_t get_headroom(SpacePriority priority) {
-  return priority == SpacePriority::kPartialRemoval ? kMaxOverwriteCount : 0;
 }
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
@@ -111,8 +110,9 @@ SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
     : volume_(volume),
       table_(table),
       groups_(volume, table),
-      blocks_(volume, table, choose_block_batch_size(volume.superblock) * kMaxBatchesPerPool),
       records_(volume, table),
+      blocks_(volume, table, retention_,
+              choose_block_batch_size(volume.superblock) * kMaxBatchesPerPool),
       block_batch_size_(choose_block_batch_size(volume.superblock)),
       record_batch_size_(choose_batch_size(volume.superblock, UnitKind::kRecord, 16, 128)),
       tasks_(volume.get_loop()) {
@@ -148,6 +148,7 @@ Task<Result<>> SpaceManager::stop() {
   // Another node can adopt the table next, so no downconversion may be left with units to return.
   const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
   CO_TRY(co_await volume_.log.checkpoint());  // Ends the reservations of changed nodes and buckets.
+  retention_.release_spare_records();
   co_return co_await return_all();
 }
 
@@ -202,8 +203,12 @@ std::optional<Reservation> SpaceManager::try_reserve(uint64_t data_block_count,
 Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePriority priority) {
   while (true) {
     if (needs_refill(count, priority)) {
+      const uint64_t headroom = get_headroom(priority);
       const LockGuard space_guard =
-          CO_TRY(co_await refill(UnitKind::kBlock, count + get_headroom(priority), priority));
+          CO_TRY(co_await refill(UnitKind::kBlock, count + headroom, priority));
+      if (get_headroom(priority) > headroom) {
+        continue;
+      }
     }
     // The fragments of many waiting reservations would fill the slot table. A few keep theirs, so
     // that a return of the pool cannot starve all of them.
@@ -222,6 +227,19 @@ Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePr
   CO_TRY(co_await wait_for_admission(priority));
   record_demand(UnitKind::kBlock, priority == SpacePriority::kGrowth);
   co_return reservation;
+}
+
+uint64_t SpaceManager::get_headroom(SpacePriority priority) const {
+  if (priority == SpacePriority::kPartialRemoval) {
+    return kMaxOverwriteCount;
+  }
+  if (!holds_group_reserve_ || volume_.snapshots.epochs.empty()) {
+    return 0;
+  }
+  if (priority == SpacePriority::kRemoval) {
+    return 2 * kSnapshotHeadroom;
+  }
+  return priority == SpacePriority::kReclaim ? kSnapshotHeadroom : 0;
 }
 
 bool SpaceManager::needs_refill(uint64_t count, SpacePriority priority) {
@@ -266,7 +284,7 @@ Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_cou
   BorrowedBlocks borrowed;
   borrowed.space_guard = CO_TRY(co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval));
   borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
-  CO_TRY(co_await wait_for_admission(SpacePriority::kRemoval));
+  CO_TRY(co_await wait_until_admitted(SpacePriority::kRemoval, /*has_space_guard=*/true));
   co_return borrowed;
 }
 
@@ -321,10 +339,11 @@ Task<Result<>> SpaceManager::wait_for_admission(SpacePriority priority) {
 
 bool SpaceManager::can_admit(SpacePriority priority) const {
   return volume_.log.has_capacity() && holds_space_lock_ && !is_table_congested(priority) &&
-         !CancellationFlag::is_any_set();
+         !CancellationFlag::is_any_set() && !is_held(priority) && !is_throttled(priority) &&
+         count_missing_spare_records(priority) == 0;
 }
 
-Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority) {
+Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority, bool has_space_guard) {
   while (true) {
     if (!volume_.log.has_capacity()) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
@@ -332,7 +351,15 @@ Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority) {
       const LockGuard guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
     } else if (is_table_congested(priority)) {
       CO_TRY(co_await wait_for_table_capacity(priority));
-    } else if (priority != SpacePriority::kReclaim && co_await IsCancelled()) {
+    } else if (!has_space_guard && is_throttled(priority)) {
+      count_probe("fs.retention_throttled");
+      co_await retention_.get_backlog_queue().wait();
+    } else if (!has_space_guard && count_missing_spare_records(priority) > 0) {
+      CO_TRY(co_await claim_spare_records(priority));
+    } else if (hold_deadline_ && is_held(priority)) {
+      count_probe("fs.change_held");
+      co_await changes_resumed_.wait_until(*hold_deadline_);
+    } else if (priority < SpacePriority::kReclaim && co_await IsCancelled()) {
       co_return make_error(EINTR);
     } else {
       co_return {};

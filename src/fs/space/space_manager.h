@@ -16,6 +16,10 @@ enum class SpacePriority : uint8_t {
   kPartialRemoval,
   kRemoval,  // May use the reserve of the groups.
   kReclaim,  // As kRemoval, and proceeds while orphans congest the slot table.
+  // As kReclaim, for a change that no snapshot can see, such as that of an orphan. It needs no
+  // record for a copy, and passes hold_changes().
+  kUnversioned,
+  kSystem,  // As kUnversioned, and may use what is kept for the deletion of a snapshot.
 };
 
 // Blocks that an overwrite borrows from the reserve of the groups. A node that runs out of space
@@ -29,6 +33,8 @@ class SpaceManager : private LockHooks {
  public:
   // Covers the extent nodes and buckets that one operation can make dirty.
   static constexpr uint64_t kMetadataBlockCount = 24;
+  // Removals under a snapshot free nothing. They leave this much of the reserve for its deletion.
+  static constexpr uint64_t kSnapshotHeadroom = 96;
 
   SpaceManager(Volume& volume, SlotTable& table);
 
@@ -53,6 +59,8 @@ class SpaceManager : private LockHooks {
   Task<Result<>> limit_fragments(bool is_repeated);
   // As reserve(), for an operation that allocates no block.
   Task<Result<>> wait_for_admission(SpacePriority priority);
+  // The same for a change of a few records. Without snapshots, it waits only for the log.
+  Task<Result<>> wait_for_record_change();
   Task<Result<RecordClaim>> claim_record();
   // Refills the pool once for all `count` records.
   Task<Result<std::vector<RecordClaim>>> claim_records(size_t count);
@@ -60,6 +68,20 @@ class SpaceManager : private LockHooks {
   Task<Result<std::vector<RecordClaim>>> claim_reserved_records(size_t max_count);
   // Returns the `count` records that RecordPool::add() has received last to the groups.
   Task<Result<>> return_added_records(size_t count);
+
+  // Sets records aside for the copies of the next epoch.
+  Task<Result<>> prepare_epoch();
+  // Admits no change that a snapshot can see, until `deadline` or resume_changes().
+  void hold_changes(TimePoint deadline) { hold_deadline_ = deadline; }
+  [[nodiscard]] bool is_holding_changes() const {
+    return hold_deadline_ && volume_.get_loop().get_time() < *hold_deadline_;
+  }
+  void resume_changes();
+  // Enters the current epoch of `snapshots`. Call it before the first change, or while all members
+  // hold their changes.
+  void set_snapshots(SnapshotSet snapshots);
+  // Forgets the snapshots that `stored`, from the snapshot table, shows to be destroyed.
+  void drop_destroyed_snapshots(const SnapshotSet& stored);
 
   // Precedes each recall of the pools. `handler` moves unused units from elsewhere into them.
   void set_recall_handler(std::function<void()> handler) { recall_handler_ = std::move(handler); }
@@ -77,6 +99,7 @@ class SpaceManager : private LockHooks {
   Trimmer& get_trimmer() { return trimmer_; }
   BlockPool& get_blocks() { return blocks_; }
   RecordPool& get_records() { return records_; }
+  SnapshotRetention& get_retention() { return retention_; }
   [[nodiscard]] const GracePeriod& get_grace_period() const { return grace_period_; }
   GracePeriod& get_grace_period() { return grace_period_; }
 
@@ -114,10 +137,16 @@ class SpaceManager : private LockHooks {
   Task<Result<LockGuard>> lock_space(LockMode mode);
 
   Task<Result<Reservation>> wait_and_reserve(uint64_t count, SpacePriority priority);
+  [[nodiscard]] uint64_t get_headroom(SpacePriority priority) const;
   bool needs_refill(uint64_t count, SpacePriority priority);
   void record_demand(UnitKind kind, bool is_growth);
   [[nodiscard]] bool can_admit(SpacePriority priority) const;
-  Task<Result<>> wait_until_admitted(SpacePriority priority);
+  // With `has_space_guard`, it waits for nothing that can need a refill.
+  Task<Result<>> wait_until_admitted(SpacePriority priority, bool has_space_guard = false);
+  [[nodiscard]] bool is_held(SpacePriority priority) const;
+  [[nodiscard]] bool is_throttled(SpacePriority priority) const;
+  [[nodiscard]] size_t count_missing_spare_records(SpacePriority priority) const;
+  Task<Result<>> claim_spare_records(SpacePriority priority);
 
   Task<Result<std::vector<RecordClaim>>> load_claims(std::vector<RecordClaim> claims);
   uint64_t count_units(UnitKind kind);
@@ -154,8 +183,9 @@ class SpaceManager : private LockHooks {
   Volume& volume_;
   SlotTable& table_;
   GroupAllocator groups_;
-  BlockPool blocks_;
   RecordPool records_;
+  SnapshotRetention retention_{volume_, table_, records_};
+  BlockPool blocks_;
   GracePeriod grace_period_{volume_};
   std::function<void()> recall_handler_;
   uint64_t block_batch_size_;
@@ -174,6 +204,10 @@ class SpaceManager : private LockHooks {
   WaitQueue recall_started_;
   Mutex removal_mutex_;  // Lets one removal at a time queue for `refill_mutex_`.
   Mutex refill_mutex_;
+  Mutex spare_record_mutex_;
+  bool is_epoch_prepared_ = false;
+  std::optional<TimePoint> hold_deadline_;
+  WaitQueue changes_resumed_;
   WaitQueue maintenance_wakeup_;
   TimePoint publication_time_;
   WaitQueue publication_advanced_;

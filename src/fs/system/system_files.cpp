@@ -67,7 +67,7 @@ Task<Result<>> SystemFiles::scrub_files() {
   const auto keep_content = [](ByteSpan bytes) { return Bytes(bytes.begin(), bytes.end()); };
   for (const SystemFile file :
        {SystemFile::kDamageList, SystemFile::kScrubCursor, SystemFile::kConversionCursor,
-        SystemFile::kQuotaLimits, SystemFile::kQuotaLimitsCopy}) {
+        SystemFile::kQuotaLimits, SystemFile::kQuotaLimitsCopy, SystemFile::kDeadLists}) {
     CO_TRY(co_await update_file(file, keep_content));
   }
   co_return {};
@@ -86,7 +86,7 @@ BlockPointer SystemFiles::replace_blocks(const std::vector<BlockNumber>& old_blo
                                        /*has_checksum=*/true);
   }
   for (const BlockNumber block : old_blocks) {
-    blocks.free({block, 1});
+    blocks.free({block, 1}, {});
   }
   return next;
 }
@@ -104,8 +104,24 @@ Task<Result<>> SystemFiles::update_file(SystemFile file,
   if (bytes == stored.content.bytes && !stored.content.damage) {
     co_return co_await volume_.commit_record(kSystemRecord);
   }
-  if (bytes.size() > kMaxSystemFileSize) {
-    co_return make_error(EFBIG, "a system file cannot have {} bytes", bytes.size());
+  co_return co_await store_file(file, std::move(stored), bytes.size(), 0,
+                                [&bytes](Reservation&) { return Bytes(bytes); });
+}
+
+Task<Result<>> SystemFiles::replace_file(SystemFile file, size_t max_size, uint64_t block_count,
+                                         std::function<Bytes(Reservation&)> make_content) {
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
+  StoredFile stored = CO_TRY(co_await load_file(file));
+  co_return co_await store_file(file, std::move(stored), max_size, block_count,
+                                std::move(make_content));
+}
+
+Task<Result<>> SystemFiles::store_file(SystemFile file, StoredFile stored, size_t max_size,
+                                       uint64_t block_count,
+                                       std::function<Bytes(Reservation&)> make_content) {
+  if (max_size > kMaxSystemFileSize) {
+    co_return make_error(EFBIG, "a system file cannot have {} bytes", max_size);
   }
   // A sector that seems unwritten may have been overwritten.
   if (!stored.sector || stored.sector->get_content().type == MetadataType::kUnwritten) {
@@ -119,17 +135,17 @@ Task<Result<>> SystemFiles::update_file(SystemFile file,
     old_blocks[*copy] = std::move(stored_copy.content.blocks);
     cached_files_.erase(*copy);
   }
-  const size_t block_count =
-      old_blocks.size() * divide_rounding_up(bytes.size(), kSystemBlockCapacity);
-  Reservation reservation = CO_TRY(co_await space_.reserve(block_count, SpacePriority::kRemoval));
+  block_count += old_blocks.size() * divide_rounding_up(max_size, kSystemBlockCapacity);
+  Reservation reservation = CO_TRY(co_await space_.reserve(block_count, SpacePriority::kSystem));
 
+  const Bytes bytes = make_content(reservation);
   for (const auto& [name, blocks] : old_blocks) {
     stored.record.at(static_cast<size_t>(name)) = replace_blocks(blocks, bytes, reservation);
   }
   Bytes payload = encode_system_record(stored.record);
   append_bytes(payload, get_quota_root(stored.sector->get_content()));
   volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord, std::move(payload));
-  cached->second = bytes;
+  cached_files_[file] = bytes;
   reservation = {};
   co_return co_await volume_.log.commit();
 }

@@ -20,6 +20,10 @@ class SystemFiles : private LockHooks {
   // volume. Fails with EFBIG if that exceeds kMaxSystemFileSize, and with EOPNOTSUPP in format 1.
   Task<Result<>> update_file(SystemFile file,
                              std::function<Result<Bytes>(ByteSpan)> change_content);
+  // The same with the result of `make_content`, of at most `max_size` bytes. That runs in the
+  // transaction of the change, and may allocate `block_count` blocks.
+  Task<Result<>> replace_file(SystemFile file, size_t max_size, uint64_t block_count,
+                              std::function<Bytes(Reservation&)> make_content);
   // Reads every file from the disk, and writes the damaged ones again, from the cache or empty.
   Task<Result<>> scrub_files();
 
@@ -33,6 +37,8 @@ class SystemFiles : private LockHooks {
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
   Task<Result<StoredFile>> load_file(SystemFile file);
+  Task<Result<>> store_file(SystemFile file, StoredFile stored, size_t max_size,
+                            uint64_t block_count, std::function<Bytes(Reservation&)> make_content);
   BlockPointer replace_blocks(const std::vector<BlockNumber>& old_blocks, ByteSpan bytes,
                               Reservation& reservation);
 
