@@ -182,6 +182,13 @@ class ClusterParser {
                       "Added to each disk command (default 500us)");
     add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,
                       "Added to each round trip between nodes (default 200us)");
+    up.add_option("--disk", options.remote_disk_url,
+                  "tcp://HOST:PORT of a running stand-in with a volume, instead of a new one")
+        ->excludes("--size", "--acl", "--format", "--disk-latency");
+    up.add_option("--first-node", options.first_node,
+                  "Number in the name of node 0, so that the names differ between machines")
+        ->needs("--disk")
+        ->check(CLI::Range(size_t{0}, kMaxNodeCount));
     add_node_options(up);
 
     add_command("down", "Unmount and stop everything; keep the image", run_down);

@@ -82,6 +82,18 @@ TEST_F(ClusterCommandTest, ClustersCoexist) {
   EXPECT_THAT(list_directory(get_path(0)), testing::IsEmpty());
 }
 
+TEST_F(ClusterCommandTest, JoinsTheDiskOfAnotherCluster) {
+  ASSERT_TRUE(start_cluster(1));
+  const Path other = get_directory() / "other";
+  EXPECT_TRUE(has_succeeded(run_rollfs(fmt::format(
+      "cluster up {} --nodes 1 --first-node 7 --disk {}", other.string(), get_disk_url()))));
+  write_file(other / "mnt/0/file", "data");
+  EXPECT_EQ(get_status(0).at("members").at(1).at("name"), "node-7");
+  EXPECT_TRUE(has_succeeded(run_rollfs(fmt::format("cluster down {}", other.string()))));
+
+  EXPECT_EQ(read_file(get_path(0, "file")), "data");
+}
+
 TEST_F(ClusterCommandTest, FailedUpReportsCauseAndLeavesNothingRunning) {
   EXPECT_TRUE(has_failed_with(run_cluster_command("up", "--nodes 3 --size 1G -o no_such_option"),
                               "no_such_option"));

@@ -10,8 +10,9 @@
 
 namespace rollfs {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterConfiguration, node_count, volume_size, is_formatted,
-                                   binary, mount_options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, node_count, volume_size,
+                                                is_formatted, binary, mount_options,
+                                                remote_disk_url, first_node)
 
 namespace {
 
@@ -85,6 +86,10 @@ Result<> ClusterDirectory::check_node_index(NodeIndex index) const {
   return {};
 }
 
+std::string ClusterDirectory::get_node_name(NodeIndex index) const {
+  return fmt::format("node-{}", configuration_.first_node + index);
+}
+
 Service ClusterDirectory::get_node(NodeIndex index) const {
   return get_service(get_node_name(index));
 }
@@ -99,6 +104,9 @@ std::vector<Service> ClusterDirectory::get_nodes(const NodeIndexes& indexes) con
 }
 
 Result<std::string> ClusterDirectory::get_disk_url() const {
+  if (!configuration_.remote_disk_url.empty()) {
+    return configuration_.remote_disk_url;
+  }
   const Service disk = get_disk();
   std::optional<std::string> url = disk.find_log_line(kDiskReadyPrefix);
   if (!url || !disk.is_running(read_process_table())) {

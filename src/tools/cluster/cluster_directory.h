@@ -16,6 +16,8 @@ struct ClusterConfiguration {
   bool is_formatted = false;
   std::string binary;
   std::string mount_options;
+  std::string remote_disk_url;  // Empty if the cluster runs its own stand-in.
+  size_t first_node = 0;        // The number in the name of the node with index 0.
 };
 
 // Holds a lock on the directory for as long as it exists.
@@ -40,11 +42,13 @@ class ClusterDirectory {
 
   [[nodiscard]] NodeIndexes get_node_indexes() const;
   Result<> check_node_index(NodeIndex index) const;
+  // Returns the name of the node's log, which is also its label at the disk.
+  [[nodiscard]] std::string get_node_name(NodeIndex index) const;
 
   [[nodiscard]] Service get_disk() const { return get_service("disk"); }
   [[nodiscard]] Service get_node(NodeIndex index) const;
   [[nodiscard]] std::vector<Service> get_nodes(const NodeIndexes& indexes) const;
-  // Fails if the disk stand-in is not running.
+  // Fails if the cluster's own stand-in is not running.
   Result<std::string> get_disk_url() const;
 
  private:
@@ -59,8 +63,5 @@ class ClusterDirectory {
 
 // The stand-in logs this, followed by its URL, when it is ready.
 inline constexpr std::string_view kDiskReadyPrefix = "listening on ";
-
-// Returns the name of the node's log, which is also its label at the disk.
-inline std::string get_node_name(NodeIndex index) { return fmt::format("node-{}", index); }
 
 }  // namespace rollfs

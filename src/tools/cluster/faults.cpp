@@ -31,15 +31,16 @@ Result<T> send_disk_request(const ClusterDirectory& cluster,
   return result ? result : add_context(result.error(), "cannot control the disk at " + url);
 }
 
-std::string get_disk_label(std::optional<NodeIndex> index) {
-  return index ? get_node_name(*index) : "";
+std::string get_disk_label(const ClusterDirectory& cluster, std::optional<NodeIndex> index) {
+  return index ? cluster.get_node_name(*index) : "";
 }
 
-Task<Result<>> end_disk_faults(DiskControlClient& client, NodeIndexes indexes) {
+Task<Result<>> end_disk_faults(DiskControlClient& client, const ClusterDirectory& cluster) {
+  const NodeIndexes indexes = cluster.get_node_indexes();
   std::vector<std::optional<NodeIndex>> targets(indexes.begin(), indexes.end());
   targets.emplace_back(std::nullopt);
   for (const std::optional<NodeIndex> target : targets) {
-    const std::string label = get_disk_label(target);
+    const std::string label = get_disk_label(cluster, target);
     CO_TRY(co_await client.pause_commands({}, label));
     CO_TRY(co_await client.set_disk_lost(false, label));
     CO_TRY(co_await client.set_error_rate(0, label));
@@ -61,7 +62,7 @@ Task<Result<Superblock>> read_superblock_at(Environment environment, std::string
 Result<> set_peer_filter(const ClusterDirectory& cluster, NodeIndex index,
                          const TrafficFilter& filter) {
   const Result<> result = request_peer_filter(cluster.get_mountpoint(index), filter);
-  return result ? result : add_context(result.error(), get_node_name(index));
+  return result ? result : add_context(result.error(), cluster.get_node_name(index));
 }
 
 struct PartitionSide {
@@ -101,7 +102,8 @@ Result<> crash_daemon(const ClusterDirectory& cluster, NodeIndex index) {
   };
   const pid_t daemon = TRY(get_daemon_id());
   if (::kill(daemon, SIGKILL) != 0 && errno != ESRCH) {  // A live upgrade can have replaced it.
-    return make_system_error("cannot kill the daemon of {} (pid {})", get_node_name(index), daemon);
+    return make_system_error("cannot kill the daemon of {} (pid {})", cluster.get_node_name(index),
+                             daemon);
   }
   if (!wait_until([&] { return get_daemon_id().value_or(daemon) != daemon; }, kRestartTimeout)) {
     return cluster.get_node(index).make_failure(ETIMEDOUT, "did not restart its daemon");
@@ -145,28 +147,28 @@ Result<> partition_network(const ClusterDirectory& cluster, const NodeIndexes& s
 Result<> pause_disk(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
                     Duration duration) {
   return send_disk_request(cluster, [&](DiskControlClient& client) {
-    return client.pause_commands(duration, get_disk_label(index));
+    return client.pause_commands(duration, get_disk_label(cluster, index));
   });
 }
 
 Result<> set_disk_error_rate(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
                              double error_rate) {
   return send_disk_request(cluster, [&](DiskControlClient& client) {
-    return client.set_error_rate(error_rate, get_disk_label(index));
+    return client.set_error_rate(error_rate, get_disk_label(cluster, index));
   });
 }
 
 Result<> set_disk_path_latency(const ClusterDirectory& cluster, std::optional<NodeIndex> index,
                                Duration latency) {
   return send_disk_request(cluster, [&](DiskControlClient& client) {
-    return client.set_path_latency(latency, get_disk_label(index));
+    return client.set_path_latency(latency, get_disk_label(cluster, index));
   });
 }
 
 Result<> set_disk_disconnected(const ClusterDirectory& cluster, NodeIndex index,
                                bool is_disconnected) {
   return send_disk_request(cluster, [&](DiskControlClient& client) {
-    return client.set_disk_lost(is_disconnected, get_disk_label(index));
+    return client.set_disk_lost(is_disconnected, get_disk_label(cluster, index));
   });
 }
 
@@ -179,7 +181,7 @@ Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailur
                     uint64_t skip_count) {
   const uint64_t min_offset = Superblock{.sector_size = 512}.get_heartbeat_offset(kMaxSlotCount);
   return send_disk_request(cluster, [&](DiskControlClient& client) {
-    return client.hold_write(failure, min_offset, skip_count, get_node_name(index));
+    return client.hold_write(failure, min_offset, skip_count, cluster.get_node_name(index));
   });
 }
 
@@ -206,7 +208,7 @@ Result<> grow_disk(ClusterDirectory& cluster, uint64_t size) {
 Result<> heal_cluster(const ClusterDirectory& cluster) {
   const NodeIndexes indexes = cluster.get_node_indexes();
   Result<> result = send_disk_request(
-      cluster, [&](DiskControlClient& client) { return end_disk_faults(client, indexes); });
+      cluster, [&](DiskControlClient& client) { return end_disk_faults(client, cluster); });
   const ProcessTable processes = read_process_table();
   for (const NodeIndex index : indexes) {
     const Service node = cluster.get_node(index);

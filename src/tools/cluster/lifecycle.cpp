@@ -127,10 +127,12 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
       .volume_size = volume_size,
       .is_formatted = is_formatted,
       .binary = resolve_binary(options.nodes.binary, get_running_executable()),
-      .mount_options = join_mount_options(mount_options, options.nodes.mount_options)};
+      .mount_options = join_mount_options(mount_options, options.nodes.mount_options),
+      .remote_disk_url = options.remote_disk_url,
+      .first_node = options.first_node};
 }
 
-Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options) {
+Result<> start_and_format_disk(ClusterDirectory& cluster, const ClusterOptions& options) {
   ClusterConfiguration configuration = cluster.get_configuration();
   const std::string url = TRY(start_disk(cluster, configuration.binary, options.disk_latency));
   if (!configuration.is_formatted) {
@@ -149,6 +151,13 @@ Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options
     TRY(run_process(command, cluster.get_log_path("mkfs")));
     configuration.is_formatted = true;
     TRY(cluster.store_configuration(configuration));
+  }
+  return {};
+}
+
+Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options) {
+  if (options.remote_disk_url.empty()) {
+    TRY(start_and_format_disk(cluster, options));
   }
   return start_nodes(cluster, cluster.get_node_indexes(), {});
 }

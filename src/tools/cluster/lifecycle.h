@@ -19,7 +19,9 @@ struct ClusterOptions {
   std::optional<uint32_t> format;       // Of a new volume. By default that of mkfs.
   Duration disk_latency = 500us;
   Duration network_round_trip = 200us;
-  NodeStartOptions nodes;  // The default binary is the running executable.
+  std::string remote_disk_url;  // Of a running stand-in with a volume. Empty starts one.
+  size_t first_node = 0;        // Distinguishes the names of the nodes of several machines.
+  NodeStartOptions nodes;       // The default binary is the running executable.
 };
 
 // Starts the disk, formats it unless it holds a volume, and returns when every node is mounted.
