@@ -3,10 +3,13 @@
 #include <linux/nvme_ioctl.h>
 #include <sys/ioctl.h>
 
+#include <map>
+
 namespace rollfs {
 namespace {
 
 constexpr uint8_t kOpcodeIdentify = 0x06;
+constexpr uint8_t kOpcodeGetFeatures = 0x0a;
 constexpr uint8_t kOpcodeRegister = 0x0d;
 constexpr uint8_t kOpcodeReport = 0x0e;
 constexpr uint8_t kOpcodeAcquire = 0x11;
@@ -43,6 +46,14 @@ constexpr NvmeCommand kIdentifyController{
     .is_admin = true, .has_namespace = false, .opcode = kOpcodeIdentify, .dword10 = 1};
 constexpr size_t kVolatileCacheOffset = 525;  // VWC
 
+// Feature 81h, with EXHID.
+constexpr NvmeCommand kGetHostIdentifier{.is_admin = true,
+                                         .has_namespace = false,
+                                         .opcode = kOpcodeGetFeatures,
+                                         .dword10 = 0x81,
+                                         .dword11 = 1};
+using HostIdentifier = std::array<std::byte, 16>;
+
 constexpr size_t kInitialReportSize = 4 * kKiB;
 
 struct ReportHeader {
@@ -62,11 +73,13 @@ struct ReportFormat {
 constexpr ReportFormat kExtendedFormat{.dword11 = 1, .record_size = 64, .key_offset = 8};
 constexpr ReportFormat kBasicFormat{.dword11 = 0, .record_size = 24, .key_offset = 16};
 constexpr size_t kHolderFlagOffset = 2;
+constexpr size_t kExtendedHostOffset = 16;
 
 struct Report {
   ReportHeader header;
   std::vector<ReservationKey> keys;
   std::optional<ReservationKey> holder;
+  std::vector<HostIdentifier> hosts;  // Of each key. Empty in the basic format.
 };
 
 Result<> check_status(std::string_view name, const Result<uint16_t>& reply) {
@@ -98,6 +111,9 @@ Report decode_report(ByteSpan data, ReportFormat format) {
     report.keys.push_back(ByteReader(entry.subspan(format.key_offset)).read<Le64>());
     if ((std::to_integer<uint8_t>(entry[kHolderFlagOffset]) & 1) != 0) {
       report.holder = report.keys.back();
+    }
+    if (format.dword11 == kExtendedFormat.dword11) {
+      report.hosts.push_back(ByteReader(entry.subspan(kExtendedHostOffset)).read<HostIdentifier>());
     }
   }
   return report;
@@ -161,7 +177,19 @@ class NvmePort final : public ReservationPort {
     return std::move(report.keys);
   }
 
+  // Each key takes a command, so those that the report attributes only to other hosts are omitted.
   Result<std::vector<ReservationKey>> select_host_keys(std::vector<ReservationKey> keys) override {
+    HostIdentifier host{};
+    if (check_status("Get Features", transport_(kGetHostIdentifier, host)) &&
+        host != HostIdentifier{}) {
+      const Report report = TRY(read_report());
+      std::map<ReservationKey, bool> is_foreign;
+      for (size_t index = 0; index < report.hosts.size(); ++index) {
+        is_foreign.try_emplace(report.keys[index], true).first->second &=
+            report.hosts[index] != host && report.hosts[index] != HostIdentifier{};
+      }
+      std::erase_if(keys, [&](ReservationKey key) { return is_foreign[key]; });
+    }
     return select_registered_key(*this, keys);
   }
 

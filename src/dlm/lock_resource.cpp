@@ -161,9 +161,12 @@ bool LockResource::is_blocking(const Holder& holder, LockMode mode) const {
 }
 
 void LockResource::lower_update_requests() {
+  if (std::ranges::none_of(requests_, &Request::accepts_read_mode) ||
+      std::ranges::none_of(holders_, std::bind_front(&LockResource::is_owner, this))) {
+    return;
+  }
   for (Request& request : requests_) {
-    if (request.accepts_read_mode && find_holder(request.node) == nullptr &&
-        std::ranges::any_of(holders_, std::bind_front(&LockResource::is_owner, this))) {
+    if (request.accepts_read_mode && find_holder(request.node) == nullptr) {
       count_probe("dlm.update_request_lowered");
       request.mode = LockMode::kProtectedRead;
       request.accepts_read_mode = false;

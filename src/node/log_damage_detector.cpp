@@ -5,7 +5,8 @@
 
 namespace rollfs {
 
-bool LogDamageDetector::has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view) {
+bool LogDamageDetector::has_damaged_log(BlockDevice& disk,
+                                        const std::shared_ptr<const View>& view) {
   if (view->quarantine.is_exhausted) {
     return true;  // The wait can take an hour.
   }
@@ -14,20 +15,17 @@ bool LogDamageDetector::has_damaged_log(BlockDevice& disk, std::shared_ptr<const
     return true;
   }
   if (!view->recoveries.empty() && tasks_.get_task_count() == 0) {
-    tasks_.spawn(scan_logs(disk, std::move(view)));
+    tasks_.spawn(scan_log(disk, view->recoveries[scan_count_++ % view->recoveries.size()].id));
   }
   return false;
 }
 
-Task<> LogDamageDetector::scan_logs(BlockDevice& disk, std::shared_ptr<const View> view) {
-  for (const PendingRecovery& recovery : view->recoveries) {
-    const auto plan = co_await plan_replay({loop_, disk, superblock_, recovery.id.slot});
-    if (!plan && plan.error().code == kErrorCorrupt) {
-      log_error("calls that need the locks of slot {} fail until the volume is repaired: {}",
-                recovery.id.slot, plan.error().to_string());
-      damaged_node_ = recovery.id;
-      break;
-    }
+Task<> LogDamageDetector::scan_log(BlockDevice& disk, NodeId node) {
+  const auto plan = co_await plan_replay({loop_, disk, superblock_, node.slot});
+  if (!plan && plan.error().code == kErrorCorrupt) {
+    log_error("calls that need the locks of slot {} fail until the volume is repaired: {}",
+              node.slot, plan.error().to_string());
+    damaged_node_ = node;
   }
   co_await sleep_for(loop_, kScanInterval);
 }

@@ -17,17 +17,18 @@ class LogDamageDetector {
       : loop_(loop), superblock_(superblock), tasks_(loop) {}
 
   // True if a recovery of `view` is known to have a damaged log, or lacks spare space. Otherwise
-  // starts to read the logs of its recoveries in the background, at most once per kScanInterval.
-  bool has_damaged_log(BlockDevice& disk, std::shared_ptr<const View> view);
+  // starts to read the log of the next recovery in the background, at most once per kScanInterval.
+  bool has_damaged_log(BlockDevice& disk, const std::shared_ptr<const View>& view);
 
  private:
   static constexpr Duration kScanInterval = 10s;
 
-  Task<> scan_logs(BlockDevice& disk, std::shared_ptr<const View> view);
+  Task<> scan_log(BlockDevice& disk, NodeId node);
 
   EventLoop& loop_;
   const Superblock& superblock_;
   std::optional<NodeId> damaged_node_;
+  size_t scan_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -177,7 +177,9 @@ TEST_F(ScsiPortTest, IsTreatedAsLioWhateverItsVendorName) {
 class NvmePortTest : public testing::Test {
  protected:
   static constexpr uint16_t kConflict = 0x4083;  // With the Do Not Retry bit.
+  static constexpr uint8_t kGetFeatures = 0x0a;
 
+  Bytes host_identifier_;
   std::deque<uint16_t> statuses_;  // Success once it is empty.
   Bytes data_;
   std::vector<std::string> commands_;
@@ -187,7 +189,7 @@ class NvmePortTest : public testing::Test {
         commands_.push_back(fmt::format("{:02x} {:08x} {:x}{}", command.opcode, command.dword10,
                                         command.dword11, is_write ? " " + encode_hex(data) : ""));
         if (!is_write) {
-          copy_truncated(data_, data);
+          copy_truncated(command.opcode == kGetFeatures ? host_identifier_ : data_, data);
         }
         uint16_t status = 0;
         if (!statuses_.empty()) {
@@ -243,6 +245,23 @@ TEST_F(NvmePortTest, ReadsAnExtendedReportThatExceedsTheFirstBuffer) {
   EXPECT_TRUE(port_->is_persistence_active().value());
   data_[4] = std::byte{5};
   EXPECT_EQ(get_error_code(port_->read_reservation()), EBUSY);
+}
+
+TEST_F(NvmePortTest, ConfirmsOnlyTheKeysWithItsHostIdentifier) {
+  data_ = parse_hex("01000000 03 3200 0000 01");  // 50 registrants
+  data_.resize(64);
+  std::vector<ReservationKey> keys;
+  for (ReservationKey key = 1; key <= 50; ++key) {
+    append_bytes(data_, parse_hex(fmt::format("{0:016} {1:02x}{0:014} {1:032x} {0:064}", 0, key)));
+    keys.push_back(key);
+  }
+  host_identifier_ = parse_hex(fmt::format("{:032x}", 40));
+  EXPECT_THAT(port_->select_host_keys(keys).value(), ElementsAre(40));
+  EXPECT_THAT(commands_, ElementsAre("0a 00000081 1", "0e 000003ff 1", HasSubstr("c0000002 0 28")));
+  host_identifier_ = parse_hex(fmt::format("{:032x}", 51));
+  EXPECT_THAT(port_->select_host_keys(keys).value(), ElementsAre());
+  statuses_ = {0x4002, kConflict};  // The feature is unsupported, and key 1 is foreign.
+  EXPECT_THAT(port_->select_host_keys(keys).value(), ElementsAre(2));
 }
 
 TEST_F(NvmePortTest, FallsBackToTheReportForShortHostIdentifiers) {

@@ -92,6 +92,28 @@ TEST(LockBenchmark, DISABLED_JoinsOneThousandNodesInBatches) {
   fmt::print("CPU of 1000 nodes: {:.0f} ms; {} reports\n", join_ms, message_count - 2000);
 }
 
+TEST(LockBenchmark, DISABLED_RevokesALockOfAllNodes) {
+  constexpr size_t kRoundCount = 20;
+  for (const size_t node_count : {125, 500, 2000}) {
+    LockCluster cluster(/*seed=*/1);
+    add_members(cluster, node_count, 64);
+    const double elapsed_ms = measure_cpu_ms([&] {
+      for (size_t round = 0; round < kRoundCount; ++round) {
+        for (const LockMode mode : {kPr, kEx}) {
+          for (LockNode& node : cluster.get_nodes()) {
+            if (mode == kPr || node.get_id().slot == round) {
+              node.get_manager().prefetch({1, 1}, mode);
+            }
+          }
+          cluster.get_simulator().run_for(50ms);
+        }
+      }
+    });
+    fmt::print("{} nodes: {:.1f} us per grant and revocation of a holder\n", node_count,
+               elapsed_ms * 1000 / static_cast<double>(kRoundCount * node_count));
+  }
+}
+
 TEST(LockBenchmark, DISABLED_DiscardsValuesOnAVersionChange) {
   LockCluster cluster(/*seed=*/1);
   add_members(cluster, 1, 1);
