@@ -79,8 +79,10 @@ std::optional<StallJudge::Verdict> StallJudge::judge_stalls(const Reports& repor
   const auto get_local_stall = [](const auto& entry) { return entry.second.local_stall; };
   const size_t local_stall_count = std::ranges::count_if(
       reports, [](Duration stall) { return stall >= StallReport::kMinAge; }, get_local_stall);
-  if (reports.empty() || is_disturbed || now < next_eviction_time_ ||
-      local_stall_count > std::max(kMaxLocalStallCount, member_count / kMembersPerStall)) {
+  std::erase_if(eviction_times_, [&](TimePoint time) { return now - time >= kEvictionWindow; });
+  const size_t max_victim_count = std::max(kMaxLocalStallCount, member_count / kMembersPerStall);
+  if (reports.empty() || is_disturbed || eviction_times_.size() >= max_victim_count ||
+      local_stall_count > max_victim_count) {
     return std::nullopt;
   }
   if (const auto longest = std::ranges::max_element(reports, {}, get_local_stall);

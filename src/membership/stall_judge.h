@@ -14,7 +14,8 @@ class StallJudge {
   static constexpr Duration kStuckTimeout = 14s;
   // Follows the StallReport::kMinAge after which the waits are reported.
   static constexpr Duration kDeadlockTimeout = 10s;
-  static constexpr Duration kMinEvictionInterval = 60s;
+  // It has at most as many evictions as members may be stuck at once.
+  static constexpr Duration kEvictionWindow = 60s;
 
   using Reports = std::map<NodeId, StallReport>;
 
@@ -29,12 +30,12 @@ class StallJudge {
   std::optional<Verdict> judge_stalls(const Reports& reports, size_t member_count,
                                       bool is_disturbed, TimePoint now);
   // Follows the eviction of a victim.
-  void record_eviction(TimePoint now) { next_eviction_time_ = now + kMinEvictionInterval; }
+  void record_eviction(TimePoint now) { eviction_times_.push_back(now); }
 
  private:
   std::optional<NodeId> deadlock_victim_;
   TimePoint deadlock_start_time_;
-  TimePoint next_eviction_time_ = TimePoint::min();
+  std::vector<TimePoint> eviction_times_;  // Within kEvictionWindow.
 };
 
 }  // namespace rollfs

@@ -161,7 +161,7 @@ void Incarnation::create_upper_layers() {
   lock_options.handle_failure = handle_failure;
   reset_inspection_handler();
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
-  stalls_.emplace(dependencies_.environment.loop, *locks_, [this] { return get_activity(); });
+  stalls_.emplace(dependencies_.environment, *locks_, [this] { return get_activity(); });
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
   disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
   filesystem_ = ClusterFilesystem::create_instance(

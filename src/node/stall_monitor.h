@@ -13,7 +13,7 @@ class StallMonitor {
  public:
   using ActivityGetter = std::function<StallTracker::Activity()>;
 
-  StallMonitor(EventLoop& loop, const LockManager& locks, ActivityGetter get_activity);
+  StallMonitor(Environment environment, const LockManager& locks, ActivityGetter get_activity);
 
   [[nodiscard]] std::optional<StallReport> report_stall() const { return tracker_.report_stall(); }
 
@@ -23,11 +23,11 @@ class StallMonitor {
  private:
   Task<> sample_waits();
 
-  EventLoop& loop_;
+  Environment environment_;
   const LockManager& locks_;
   ActivityGetter get_activity_;
   StallTracker tracker_;
-  TaskScope task_{loop_};
+  TaskScope task_{environment_.loop};
 };
 
 }  // namespace rollfs

@@ -9,6 +9,8 @@ namespace {
 
 // A wait for another node that has lasted this long excuses every obligation.
 constexpr Duration kLongWait = 1s;
+// The answer to a wait can have arrived while the event loop was blocked.
+constexpr Duration kMaxWaitStep = 100ms;
 // Exceeds the time for which a waiter withdraws its request, or a shard is rebuilt.
 constexpr Duration kMaxAbsence = 5s;
 // An operation that issues command after command leaves the node idle in fewer samples.
@@ -38,17 +40,24 @@ void add_key(std::vector<WaitKey>& keys, LockName name) {
 
 }  // namespace
 
-Duration StallTracker::Obligation::get_local_stall() const {
-  const int min_percent = unexcused_time < kOverdueTime ? kMinIdlePercent : kMinOverdueIdlePercent;
-  return absence == 0s && 100 * idle_time >= min_percent * unexcused_time ? unexcused_time : 0s;
+Duration StallTracker::Obligation::get_local_stall(LockName name) const {
+  const bool is_overdue = unexcused_time >= kOverdueTime;
+  const int min_percent = is_overdue ? kMinOverdueIdlePercent : kMinIdlePercent;
+  // The disk explains neither a busy event loop nor the request of a watcher, which takes one read.
+  const bool is_disk_irrelevant =
+      2 * computing_time >= unexcused_time || LockType{name.type} == kWatcherRequestType;
+  const bool is_local =
+      100 * idle_time >= min_percent * unexcused_time || (is_overdue && is_disk_irrelevant);
+  return absence == 0s && is_local ? unexcused_time : 0s;
 }
 
 void StallTracker::record_sample(const WaitSnapshot& waits, Activity activity, Duration elapsed) {
   const std::map<uint64_t, RemoteWait> earlier_waits = std::exchange(remote_waits_, {});
   for (const auto& [name, serial] : waits.remote_waits) {
     const auto earlier = earlier_waits.find(serial);
-    remote_waits_[serial] = {name,
-                             earlier == earlier_waits.end() ? 0s : earlier->second.age + elapsed};
+    remote_waits_[serial] = {name, earlier == earlier_waits.end()
+                                       ? 0s
+                                       : earlier->second.age + std::min(elapsed, kMaxWaitStep)};
   }
   const bool is_excused =
       activity == Activity::kDisturbed ||
@@ -74,6 +83,7 @@ void StallTracker::record_sample(const WaitSnapshot& waits, Activity activity, D
     obligation.age += elapsed;
     obligation.unexcused_time += is_excused ? 0s : elapsed;
     obligation.idle_time += is_idle ? elapsed : 0s;
+    obligation.computing_time += activity == Activity::kComputing && !is_excused ? elapsed : 0s;
   }
   std::erase_if(obligations_, [](const auto& entry) { return entry.second.absence > kMaxAbsence; });
 }
@@ -84,7 +94,7 @@ std::optional<StallReport> StallTracker::report_stall() const {
   for (const auto& [name, obligation] : obligations_) {
     if (obligation.absence == 0s && obligation.age >= StallReport::kMinAge) {
       names_by_age.emplace(obligation.age, name);
-      report.local_stall = std::max(report.local_stall, obligation.get_local_stall());
+      report.local_stall = std::max(report.local_stall, obligation.get_local_stall(name));
     }
   }
   for (const auto& [age, name] : names_by_age) {
@@ -99,9 +109,11 @@ std::optional<StallReport> StallTracker::report_stall() const {
 }
 
 std::optional<LockName> StallTracker::find_stalled_name() const {
-  const auto longest = std::ranges::max_element(
-      obligations_, {}, [](const auto& entry) { return entry.second.get_local_stall(); });
-  if (longest == obligations_.end() || longest->second.get_local_stall() < StallReport::kMinAge) {
+  const auto longest = std::ranges::max_element(obligations_, {}, [](const auto& entry) {
+    return entry.second.get_local_stall(entry.first);
+  });
+  if (longest == obligations_.end() ||
+      longest->second.get_local_stall(longest->first) < StallReport::kMinAge) {
     return std::nullopt;
   }
   return longest->first;

@@ -17,6 +17,7 @@ class StallTracker {
   enum class Activity : uint8_t {
     kIdle,
     kBusy,       // A disk command or a task is pending.
+    kComputing,  // The event loop has been running for most of the time.
     kDisturbed,  // By a failure or a recovery, or the node does not serve.
   };
 
@@ -36,9 +37,10 @@ class StallTracker {
     Duration age{};
     Duration unexcused_time{};  // Without a disturbance or a long wait for another node.
     Duration idle_time{};       // A part of that.
+    Duration computing_time{};  // Another part. A handover resets it.
     Duration absence{};         // Since its request was withdrawn.
 
-    [[nodiscard]] Duration get_local_stall() const;
+    [[nodiscard]] Duration get_local_stall(LockName name) const;
   };
 
   struct RemoteWait {

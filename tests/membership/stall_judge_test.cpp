@@ -58,11 +58,14 @@ TEST(StallJudgeTest, EvictsNobodyIfManyMembersStall) {
   EXPECT_TRUE(judge_lasting_reports(reports, 60));
 }
 
-TEST(StallJudgeTest, EvictsOncePerMinuteAndNeverDuringADisturbance) {
+TEST(StallJudgeTest, EvictsTwicePerMinuteAndNeverDuringADisturbance) {
   const Reports reports{{kFirst, kStuck}};
   StallJudge judge;
   EXPECT_EQ(judge.judge_stalls(reports, 8, true, kStartTime), std::nullopt);
   judge.record_eviction(kStartTime);
+  EXPECT_TRUE(judge.judge_stalls(reports, 8, false, kStartTime + 4s));
+  judge.record_eviction(kStartTime + 4s);
+  EXPECT_TRUE(judge.judge_stalls(reports, 60, false, kStartTime + 8s));
   EXPECT_EQ(judge.judge_stalls(reports, 8, false, kStartTime + 59s), std::nullopt);
   EXPECT_TRUE(judge.judge_stalls(reports, 8, false, kStartTime + 60s));
 }

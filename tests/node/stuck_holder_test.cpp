@@ -129,6 +129,17 @@ TEST_F(StuckHolderTest, EvictsOnlyTheRootOfAChain) {
   EXPECT_EQ(describe_evictions(), "node3 stuck;");
 }
 
+TEST_F(StuckHolderTest, EvictsTwoStuckHoldersWithinTheBoundOfAStall) {
+  hold_lock(kIntermediate, kFirstLock);
+  hold_lock(kRoot, kSecondLock);
+  start_task(kBystander, run_under_lock(kBystander, kSecondLock));
+  start_task(kWaiter, run_under_lock(kWaiter, kFirstLock,
+                                     run_under_lock(kWaiter, kSecondLock, record_grant())));
+  EXPECT_TRUE(wait_for_grant(24s));
+  EXPECT_OK(cluster_.wait_until_stable());
+  EXPECT_EQ(describe_evictions(), "node2 stuck;node3 stuck;");
+}
+
 TEST_F(StuckHolderTest, StuckCoordinatorEvictsItself) {
   hold_lock(kCoordinator, kFirstLock);
   request_lock(kFirstLock);

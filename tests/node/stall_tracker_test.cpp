@@ -1,0 +1,40 @@
+#include "node/stall_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "fs/request_waits.h"
+
+namespace rollfs {
+namespace {
+
+using enum StallTracker::Activity;
+
+const WaitRecord kLockRequest{make_lock_name(LockType::kInode, 7), 1};
+const WaitRecord kSizeUpdate{make_lock_name(kWatcherRequestType, 7), 1};
+
+Duration measure_local_stall(const WaitSnapshot& waits, StallTracker::Activity activity,
+                             Duration duration, Duration interval = 100ms) {
+  StallTracker tracker;
+  for (Duration time{}; time < duration; time += interval) {
+    tracker.record_sample(waits, activity, interval);
+  }
+  return tracker.report_stall().value_or(StallReport{}).local_stall;
+}
+
+TEST(StallTrackerTest, BusyEventLoopExcusesAnObligationFor22Seconds) {
+  EXPECT_EQ(measure_local_stall({{kLockRequest}}, kComputing, 21s, 3s), 0s);
+  EXPECT_EQ(measure_local_stall({{kLockRequest}}, kComputing, 24s, 3s), 24s);
+}
+
+TEST(StallTrackerTest, BusyDiskExcusesALockRequestButNoSizeUpdate) {
+  EXPECT_EQ(measure_local_stall({{kLockRequest}}, kBusy, 100s), 0s);
+  EXPECT_EQ(measure_local_stall({{kSizeUpdate}}, kBusy, 21s), 0s);
+  EXPECT_EQ(measure_local_stall({{kSizeUpdate}}, kBusy, 22s), 22s);
+}
+
+TEST(StallTrackerTest, WaitForAnotherNodeExcusesABusyNode) {
+  EXPECT_LE(measure_local_stall({{kSizeUpdate}, {kLockRequest}}, kComputing, 100s), 1s);
+}
+
+}  // namespace
+}  // namespace rollfs
