@@ -105,10 +105,17 @@ class Joiner {
     co_return {};
   }
 
+  // Each attempt reads the view, whose size grows with the number of nodes that may be joining.
+  [[nodiscard]] Duration get_max_retry_delay() const {
+    const size_t node_count = view_->members.size() + view_->recoveries.size();
+    return view_->timeouts.heartbeat_interval *
+           static_cast<int64_t>(1 + (node_count / (2 * kMaxSmallClusterSize)));
+  }
+
   Task<Result<NodeId>> repeat_attempts() {
     // One of the members that fill the slots may be dead and not evicted yet.
     const TimePoint slot_deadline = context_.loop.get_time() + 2 * view_->timeouts.silence;
-    for (Duration delay = 10ms;; delay = std::min(2 * delay, view_->timeouts.heartbeat_interval)) {
+    for (Duration delay = 10ms;; delay = std::min(2 * delay, get_max_retry_delay())) {
       Result<NodeId> id = co_await attempt_admission();
       if (id) {
         co_return id;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "rpc/messenger.h"
+
 namespace rollfs {
 namespace {
 
@@ -146,6 +148,16 @@ std::vector<NodeId> select_link_victims(const std::vector<FailedLink>& links,
                                              : std::ranges::any_of(node->second, is_unreachable))) {
       victims.push_back(id);
       remove_node(graph, id);
+    }
+  }
+  // In a large cluster, all witnesses of a few partitioned members are on their own side.
+  if (has_majority && member_count > kMaxSmallClusterSize &&
+      2 * victims.size() > unreachable.size()) {
+    for (const NodeId id : unreachable) {
+      if (graph.contains(id)) {
+        victims.push_back(id);
+        remove_node(graph, id);
+      }
     }
   }
   // A greedy vertex cover, which is optimal for an isolated member and for a two-sided partition.

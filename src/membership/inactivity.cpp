@@ -1,13 +1,44 @@
 #include "membership/inactivity.h"
 
 #include "membership/lost_view.h"
+#include "rpc/messenger.h"
 
 namespace rollfs {
+namespace {
+
+// Reads three sectors at a time, for up to two heartbeat intervals.
+Task<Result<bool>> is_coordinator_active(EventLoop& loop, BlockDevice& disk,
+                                         const Superblock& superblock, ViewStore& store,
+                                         const View& view) {
+  constexpr int kReadCount = 4;
+  const ViewRecordHeader first_header = CO_TRY(co_await store.read_newest_header());
+  HeartbeatMonitor monitor(loop, disk, superblock);
+  CO_TRY(co_await monitor.read_heartbeats({view.coordinator}));
+  for (int index = 0; index < kReadCount; ++index) {
+    co_await sleep_for(loop, view.timeouts.heartbeat_interval / 2);
+    const ViewRecordHeader header = CO_TRY(co_await store.read_newest_header());
+    const bool has_changed = CO_TRY(co_await monitor.read_heartbeats({view.coordinator}));
+    if (has_changed || header != first_header) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
 
 Task<Result<bool>> verify_inactivity(EventLoop& loop, BlockDevice& disk,
                                      const Superblock& superblock, ViewStore& store,
                                      HeartbeatMonitor& monitor, const View& view,
                                      std::optional<ReservationKey> holder) {
+  // Hundreds of nodes that cannot reach a live coordinator must not each read all heartbeats.
+  if (view.members.size() + view.recoveries.size() > kMaxSmallClusterSize) {
+    const bool is_active =
+        CO_TRY(co_await is_coordinator_active(loop, disk, superblock, store, view));
+    if (is_active) {
+      co_return false;
+    }
+  }
   std::vector<NodeId> ids = view.get_member_ids();
   const std::vector<Heartbeat> later_heartbeats =
       CO_TRY(co_await read_heartbeats_of_lost_view(disk, superblock, view));

@@ -5,20 +5,26 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "membership/shard_assignment.h"
+#include "membership/witnesses.h"
 #include "rpc/protocol_version.h"
+#include "runtime/cpu_time.h"
 
 namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kObservationSection{"membership.observations"};
 
-// A simulated process uses none.
-Duration read_cpu_time(const Environment& environment) {
-  timespec time{};
-  if (environment.reactor != nullptr) {
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+// One slow master makes every member test its links.
+std::vector<NodeId> list_tested_peers(const View& view, NodeId own_id) {
+  if (view.members.size() > kMaxSmallClusterSize) {
+    return list_witnesses(view, own_id);
   }
-  return (time.tv_sec * 1s) + Duration(time.tv_nsec);
+  const std::vector<size_t> shard_counts = count_shards_by_slot(view);
+  std::vector<NodeId> ids = view.get_member_ids();
+  std::erase_if(ids, [&](NodeId id) {
+    return id == own_id || (view.members.size() > kMaxMasterCount && shard_counts[id.slot] == 0);
+  });
+  return ids;
 }
 
 }  // namespace
@@ -139,12 +145,8 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
            failure_history_.is_urgent(now - peer.duration, timeouts_, now);
   };
   if (std::ranges::any_of(peers, needs_link_tests)) {
-    const std::vector<size_t> shard_counts = count_shards_by_slot(*view_);
-    for (const Member& member : view_->members) {
-      if (member.id != id_ &&
-          (view_->members.size() <= kMaxMasterCount || shard_counts[member.id.slot] > 0)) {
-        context_.messenger.probe_peer(member.id);
-      }
+    for (const NodeId peer : list_tested_peers(*view_, id_)) {
+      context_.messenger.probe_peer(peer);
     }
   }
   return peers;
@@ -180,11 +182,20 @@ Task<> LocalMember::run_view_catch_up() {
       co_await epoch_announced_.wait();
       continue;
     }
+    const uint64_t epoch = committed_epoch_;
+    // The coordinator's heartbeat can overtake the updates of hundreds of members.
+    if (view_ && view_->members.size() > kMaxSmallClusterSize) {
+      const TimePoint deadline = context_.loop.get_time() + timeouts_.heartbeat_interval;
+      while (view_->epoch < epoch && co_await changed_.wait_until(deadline)) {
+      }
+      if (view_->epoch >= epoch) {
+        continue;
+      }
+    }
     if (view_) {
       count_probe("membership.view_catch_up");
     }
-    const uint64_t epoch = committed_epoch_;
-    const Result<ViewPointer> view = co_await context_.store.read_committed_view(epoch);
+    const Result<ViewPointer> view = co_await context_.store.read_committed_view(committed_epoch_);
     if (view && (*view)->epoch >= epoch) {
       install_view(*view);
     } else {

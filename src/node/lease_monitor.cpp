@@ -1,33 +1,19 @@
 #include "node/lease_monitor.h"
 
 #include "base/log.h"
+#include "membership/witnesses.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kLeasePollInterval = 100ms;
 constexpr Duration kProbeInterval = 4s;  // Messenger::probe_peer() lasts for 5 s.
-constexpr size_t kMaxWitnessCount = 8;
-
-// Returns other members from all parts of the view, since neighbors tend to share a disk path.
-std::vector<NodeId> list_witnesses(const Membership& membership) {
-  const std::shared_ptr<const View> view = membership.get_view();
-  const std::vector<Member>& members = view->members;
-  const size_t own_index =
-      std::ranges::find(members, membership.get_node_id(), &Member::id) - members.begin();
-  const size_t part_count = std::min(members.size(), kMaxWitnessCount + 1);
-  std::vector<NodeId> witnesses;
-  for (size_t part = 1; part < part_count; ++part) {
-    witnesses.push_back(
-        members[(own_index + (part * members.size() / part_count)) % members.size()].id);
-  }
-  return witnesses;
-}
 
 Task<> probe_witnesses(EventLoop& loop, Incarnation& incarnation) {
   while (true) {
     co_await sleep_for(loop, kProbeInterval);
-    for (const NodeId witness : list_witnesses(incarnation.get_membership())) {
+    const Membership& membership = incarnation.get_membership();
+    for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
       incarnation.get_messenger().probe_peer(witness);
     }
   }
@@ -67,7 +53,7 @@ bool is_acknowledged_by_peers(Incarnation& incarnation) {
   const Duration silence = membership.get_view()->timeouts.silence;
   size_t acknowledging_count = 1;  // This node.
   size_t silent_count = 0;
-  for (const NodeId witness : list_witnesses(membership)) {
+  for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
     const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
     // A witness that had dropped this node before its process ended still counts.
     if (failure != failures.end() && failure->is_process_dead &&

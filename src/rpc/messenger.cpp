@@ -92,6 +92,7 @@ class NetworkMessenger final : public Messenger {
       }
     }
     members_ = std::move(entries);
+    context_.is_large_cluster = members.size() > kMaxSmallClusterSize;
     context_.view_changed.notify_all();
   }
 

@@ -12,6 +12,11 @@
 
 namespace rollfs {
 
+// A cluster with more members limits the probes and reads that each of them makes. They would
+// exceed the traffic of the jobs, and turn an overload into failures
+// (journal/separate-machines.md).
+inline constexpr size_t kMaxSmallClusterSize = 128;
+
 struct PeerAddress {
   NodeId id;
   Address address;
@@ -73,7 +78,8 @@ class Messenger : public Transport {
 
   // A link is in use for 5 s after it carried a message, and is then probed every 800 ms; an idle
   // link carries nothing. This probes the link to `peer` every 200 ms for the next 5 s, connecting
-  // if necessary, so calling it periodically monitors `peer`.
+  // if necessary, so calling it periodically monitors `peer`. Above kMaxSmallClusterSize, only
+  // monitored links are probed, every 500 ms.
   virtual void probe_peer(NodeId peer) = 0;
   // Returns, sorted by slot, the members that are dead or have left a message or probe
   // unacknowledged for at least 300 ms. A failed link is retried until it recovers.

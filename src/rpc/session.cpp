@@ -18,6 +18,8 @@ constexpr uint64_t kMonitorProbeTickCount = 200ms / kTickInterval;
 // seconds.
 constexpr uint64_t kProbeTickCount = 800ms / kTickInterval;
 constexpr uint64_t kResponsiveTickCount = 400ms / kTickInterval;
+// Added to kMonitorProbeTickCount and kResponsiveTickCount in a large cluster.
+constexpr uint64_t kLargeClusterTickCount = 300ms / kTickInterval;
 constexpr uint64_t kFailureTickCount = 300ms / kTickInterval;
 constexpr uint64_t kInUseTickCount = 5s / kTickInterval;
 // A new connection recovers from an outage sooner than the exponential backoff of TCP.
@@ -228,7 +230,8 @@ Result<> Session::accept_acknowledgement(uint64_t sequence) {
   if (batches_.get_batch_count() > sent_sequence_ - sequence) {
     batches_.retain_batches(sent_sequence_ - sequence);
     progress_tick_count_ = 0;
-    responsive_tick_count_ = kResponsiveTickCount;
+    responsive_tick_count_ =
+        kResponsiveTickCount + (context_.is_large_cluster ? kLargeClusterTickCount : 0);
     retry_delay_ = kMinRetryDelay;
     if (probe_sequence_ != 0 && sequence >= probe_sequence_) {
       probe_sequence_ = 0;
@@ -364,8 +367,7 @@ bool Session::handle_tick() {
   if (in_use_tick_count_ > 0) {
     --in_use_tick_count_;
     monitored_tick_count_ -= monitored_tick_count_ > 0 ? 1 : 0;
-    if (progress_tick_count_ >=
-        (monitored_tick_count_ > 0 ? kMonitorProbeTickCount : kProbeTickCount)) {
+    if (is_probe_due()) {
       send_probe_if_idle();
     }
   }
@@ -379,6 +381,16 @@ bool Session::handle_tick() {
     restart_link(nullptr);
   }
   return in_use_tick_count_ > 0 || awaits_acknowledgement() || is_responsive();
+}
+
+bool Session::is_probe_due() const {
+  if (monitored_tick_count_ > 0) {
+    return progress_tick_count_ >=
+           kMonitorProbeTickCount + (context_.is_large_cluster ? kLargeClusterTickCount : 0);
+  }
+  // Without probes, the next sender notices a failure. A deferred message leaves as one would.
+  return progress_tick_count_ >= kProbeTickCount &&
+         (!context_.is_large_cluster || !batches_.get_open_messages().empty());
 }
 
 void Session::mark_in_use() {

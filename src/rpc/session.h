@@ -21,6 +21,7 @@ struct SessionContext {
   ProtocolVersion active_version;
   std::optional<ProtocolVersion> previous_version;  // See Transport::get_previous_version().
   WaitQueue view_changed;
+  bool is_large_cluster = false;  // See kMaxSmallClusterSize.
 };
 
 // Numbers its batches and keeps each until it is acknowledged, so it outlives any connection. From
@@ -86,6 +87,7 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   // Time is counted in ticks, so the message path reads no clock and sets no timer, and a pause of
   // this process is not blamed on the peer.
   bool handle_tick() override;
+  [[nodiscard]] bool is_probe_due() const;
   void mark_in_use();
   [[nodiscard]] bool awaits_acknowledgement() const;
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "base/probe.h"
 #include "base/snapshot.h"
 #include "runtime/sync.h"
 #include "sim/seeded_random.h"
@@ -116,6 +117,7 @@ class SimulatedConnection final : public Connection {
   }
 
   void send(BufferList frame) override {
+    count_probe("sim.frame_sent");
     Buffer bytes = concatenate_buffers(frame);
     outgoing_->unreceived_size += bytes.size();
     link_.transmit(*outgoing_, [pipe = outgoing_, bytes = std::move(bytes)]() mutable {
