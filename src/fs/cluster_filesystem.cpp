@@ -11,6 +11,7 @@
 #include "fs/policy/cache_budget.h"
 #include "fs/quota/quota_service.h"
 #include "fs/shared_memory/shared_memory_recovery.h"
+#include "fs/snapshot/snapshot_service.h"
 #include "fs/space/slot_adopter.h"
 #include "fs/space/slot_repair.h"
 #include "fs/system/record_converter.h"
@@ -53,7 +54,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 {cache_, inodes_, references_, buckets_, directories_}),
         write_server_(services_, dependencies.transport),
         forwarder_(services_, dependencies.transport, write_server_,
-                   std::move(dependencies.get_lease_expiry)) {}
+                   std::move(dependencies.get_lease_expiry)),
+        snapshots_({services_, dependencies.transport, snapshot_store_, dead_lists_, cleaner_,
+                    std::move(dependencies.enable_snapshot_table)}) {}
 
   Task<Result<>> start() override {
     CHECK(volume_.view != nullptr);
@@ -65,13 +68,16 @@ class AssembledFilesystem final : public ClusterFilesystem {
           CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
       CO_TRY(co_await log_.open());
     }
+    CO_TRY(co_await snapshots_.enter_current_epoch());
     CO_TRY(co_await adopter_.start());
     space_.start();
+    cleaner_.start();
     restored_space_guard_ = {};
     is_running_ = true;
     write_server_.start();
     open_files_.start();
     quota_service_.start();
+    snapshots_.start();
     co_return {};
   }
 
@@ -93,6 +99,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     forwarder_.handle_view_change();
     open_files_.handle_view_change();
     scrubber_.handle_view_change();
+    cleaner_.handle_view_change();
+    snapshots_.handle_view_change();
   }
 
   Task<Result<>> prepare_version_change(ProtocolVersion target) override {
@@ -123,6 +131,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     is_running_ = false;
     quota_service_.stop();
     co_await seals_.wait_for_seals();
+    snapshots_.stop();
     co_await scrubber_.stop();
     co_await damage_monitor_.stop();
     co_await write_server_.pause_until(TimePoint::max());
@@ -145,6 +154,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await pending_.stop());
     co_await orphans_.stop(kOrphanStopTimeout);
     co_await sharing_.drain();
+    co_await cleaner_.stop();
     co_await quotas_.stop();
     CO_TRY(co_await space_.stop());
     adopter_.release_own_slot();
@@ -228,6 +238,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Trimmer& get_trimmer() override { return space_.get_trimmer(); }
   Scrubber& get_scrubber() override { return scrubber_; }
   QuotaService& get_quotas() override { return quota_service_; }
+  SnapshotService& get_snapshots() override { return snapshots_; }
 
   [[nodiscard]] std::vector<InodeId> list_files_with_unwritten_data() const override {
     std::vector<InodeId> ids;
@@ -596,6 +607,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SlotTable table_{volume_, volume_.slot};
   SpaceManager space_{volume_, table_};
   SystemFiles system_files_{volume_, space_};
+  SnapshotStore snapshot_store_{volume_, system_files_};
+  DeadLists dead_lists_{volume_, table_, space_, system_files_};
+  SnapshotCleaner cleaner_{volume_, table_, space_, dead_lists_,
+                           [this] { return snapshot_store_.read_snapshot_set(); }};
   QuotaLedger ledger_{volume_, table_};
   QuotaManager quotas_{volume_, space_, system_files_, ledger_};
   DataCache cache_;
@@ -637,6 +652,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   WriteForwarder forwarder_;
   DamageMonitor damage_monitor_{services_, system_files_};
   Scrubber scrubber_{services_, system_files_, damage_monitor_};
+  SnapshotService snapshots_;
   InterruptedCalls interrupted_calls_{services_, attributes_, forwarder_};
 };
 

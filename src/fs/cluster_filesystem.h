@@ -16,6 +16,7 @@ namespace rollfs {
 class DamageMonitor;
 class QuotaService;
 class Scrubber;
+class SnapshotService;
 class Trimmer;
 
 struct FilesystemOptions {
@@ -52,6 +53,7 @@ class ClusterFilesystem : public Filesystem {
     std::function<TimePoint()> get_lease_expiry;
     std::function<Task<Result<>>()> enable_unwritten_extents;  // See Volume.
     MutableByteSpan scratch_memory;                            // See ScratchJournal.
+    std::function<Task<Result<>>()> enable_snapshot_table;     // See SnapshotService.
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,
@@ -108,6 +110,7 @@ class ClusterFilesystem : public Filesystem {
   virtual DamageMonitor& get_damage_monitor() = 0;
   virtual Scrubber& get_scrubber() = 0;
   virtual QuotaService& get_quotas() = 0;
+  virtual SnapshotService& get_snapshots() = 0;
   virtual Trimmer& get_trimmer() = 0;
 
   // Returns the files that have lost acknowledged writes if this incarnation ends now.

@@ -10,6 +10,7 @@
 #include "node/control/cluster_commands.h"
 #include "node/control/control_client.h"
 #include "node/control/quota_commands.h"
+#include "node/control/snapshot_commands.h"
 #include "node/mount_options.h"
 
 namespace rollfs {
@@ -145,9 +146,13 @@ void check_damage(const Json& status, Problems& problems) {
 Result<Json> request_status_with_health(const std::filesystem::path& mountpoint) {
   Json status = TRY(request_status(mountpoint));
   if (status.at("state") == "serving" && status.at("remaining_lease_ms") > 0) {
-    status.update(call_daemon(mountpoint, {{"command", kSpaceSummaryCommand}}, kDetailTimeout)
-                      .value_or(Json::object()));
-    if (status.contains("quotas")) {
+    const auto add_summary = [&](std::string_view command) {
+      status.update(
+          call_daemon(mountpoint, {{"command", command}}, kDetailTimeout).value_or(Json::object()));
+    };
+    add_summary(kSpaceSummaryCommand);
+    if (status.contains("quotas")) {  // Otherwise the lock of the system files is unavailable.
+      add_summary(kSnapshotSummaryCommand);
       std::ranges::for_each(status["quotas"], add_quota_name);
     }
     if (const Result<Json> cluster =

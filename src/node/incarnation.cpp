@@ -175,7 +175,12 @@ void Incarnation::create_upper_layers() {
        .handle_failure = handle_failure,
        .get_lease_expiry = [this] { return get_lease_expiry(); },
        .enable_unwritten_extents = [this] { return disk_features_->enable_unwritten_extents(); },
-       .scratch_memory = dependencies_.options.scratch_memory},
+       .scratch_memory = dependencies_.options.scratch_memory,
+       .enable_snapshot_table =
+           [this] {
+             return disk_features_->change_superblock(
+                 [](Superblock& superblock) { superblock.has_snapshot_table = true; });
+           }},
       dependencies_.options.mount.filesystem);
   rotation_.emplace(SecretRotation::Dependencies{dependencies_.environment,
                                                  dependencies_.superblock, *messenger_,

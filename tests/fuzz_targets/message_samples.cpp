@@ -74,6 +74,14 @@ std::vector<GrowthMessage> list_growth_samples() {
           {kSampleVersion, GrowthMessageType::kAnswer, kGiB, 4}};
 }
 
+std::vector<SnapshotMessage> list_snapshot_samples() {
+  std::vector<SnapshotMessage> samples{{kSampleVersion, 1, {}, true, EAGAIN, "cause"}};
+  for (uint8_t step = 1; step <= static_cast<uint8_t>(SnapshotStep::kFlushEntries); ++step) {
+    samples.push_back({kSampleVersion, step, {static_cast<SnapshotStep>(step), 0, 2}});
+  }
+  return samples;
+}
+
 Bytes encode_sample(const ForwardingMessage& message) {
   return std::visit(
       [&](const auto& body) { return encode_forwarding_message(message.version, body); },

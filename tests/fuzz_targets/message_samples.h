@@ -4,6 +4,7 @@
 #include "dlm/lock_codec.h"
 #include "file_locks/file_lock_codec.h"
 #include "fs/forwarding/forwarding_codec.h"
+#include "fs/snapshot/snapshot_message.h"
 #include "membership/messages.h"
 #include "node/admin/growth_message.h"
 #include "rpc/protocol_version.h"
@@ -18,6 +19,7 @@ std::vector<LockMessage> list_lock_samples(LockName name, uint64_t epoch);
 std::vector<FileLockMessage> list_file_lock_samples();
 std::vector<ForwardingMessage> list_forwarding_samples(InodeId file);
 std::vector<GrowthMessage> list_growth_samples();
+std::vector<SnapshotMessage> list_snapshot_samples();
 
 Bytes encode_sample(const MembershipMessage& message);
 Bytes encode_sample(const LockMessage& message);

@@ -50,6 +50,8 @@ FuzzTarget make_message_target() {
               {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}}},
           decode_open_file_message, encode_open_file_message),
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
+      make_round_trip_target(list_snapshot_samples(), decode_snapshot_message,
+                             encode_snapshot_message),
       make_round_trip_target(
           std::vector<ScratchTimesMessage>{
               {kSampleVersion, ScratchTimesKind::kRequest},

@@ -6,6 +6,7 @@
 #include "format/heartbeat.h"
 #include "format/pending_names.h"
 #include "format/quota.h"
+#include "format/snapshot_table.h"
 #include "format/system_files.h"
 #include "format/view_codec.h"
 #include "format/xattrs.h"
@@ -120,6 +121,8 @@ class MetadataTargets : FormatSamples {
         make_inode_value_target(),
         make_extent_target(TreeKind::kFile, checksummed_leaf_),
         make_round_trip_target<DamageList>({damage_list_}, decode_damage_list, encode_damage_list),
+        make_round_trip_target<SnapshotTable>({{7, {1, 2, 3}, {{6, "name", {4, 5}, true}}}},
+                                              decode_snapshot_table, encode_snapshot_table),
         make_round_trip_target<ScrubState>({scrub_state_}, decode_scrub_state, encode_scrub_state),
     });
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/scope_exit.h"
 #include "disk/open_device.h"
 #include "fs/inode/scratch_journal.h"
 #include "node/frontend/reference_claimer.h"
@@ -113,8 +114,29 @@ void SimulatedNode::crash_daemon(Duration delay) {
   std::unique_ptr<Node> node = Node::create(process_.get_environment(), options, *mount_);
   restart_task_.cancel_all();
   mount_->set_backend(*node);
-  node_ = std::move(node);
+  replace_daemon(std::move(node));
   restart_task_.spawn(run_restarted_daemon());
+}
+
+void SimulatedNode::replace_daemon(std::unique_ptr<Node> successor) {
+  std::ranges::for_each(command_scopes_, &TaskScope::cancel_all);
+  command_ended_.notify_all();
+  node_ = std::move(successor);
+}
+
+Task<Result<>> SimulatedNode::run_command(
+    std::function<Task<Result<>>(ClusterFilesystem&)> start_task) {
+  std::optional<Result<>> result;
+  const auto scope = command_scopes_.emplace(command_scopes_.end(), get_loop());
+  const ScopeExit cancel_command([this, scope] { command_scopes_.erase(scope); });
+  if (is_running()) {
+    scope->spawn(
+        store_result(node_->run_with_filesystem(std::move(start_task)), result, command_ended_));
+  }
+  while (!result && scope->get_task_count() > 0) {
+    co_await command_ended_.wait();
+  }
+  co_return result.value_or(make_error(EBUSY, "the daemon of {} has ended", host_));
 }
 
 Task<> SimulatedNode::run_restarted_daemon() { std::ignore = co_await node_->start(); }
@@ -138,7 +160,7 @@ Task<> SimulatedNode::run_supervisor() {
 void SimulatedNode::kill() {
   supervisor_task_.cancel_all();
   restart_task_.cancel_all();
-  node_.reset();
+  replace_daemon(nullptr);
   mount_.reset();
 }
 

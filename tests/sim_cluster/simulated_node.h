@@ -1,6 +1,7 @@
 // One host of a SimulatedCluster: its life cycle, its faults and blocking file calls.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,6 +42,8 @@ class SimulatedNode {
   Task<Result<>> run_version_change(ProtocolVersion target) {
     return node_->submit_cluster_request(VersionChangeRequest{target});
   }
+  // As a control command: fails with EBUSY if the daemon is not serving, or ends meanwhile.
+  Task<Result<>> run_command(std::function<Task<Result<>>(ClusterFilesystem&)> start_task);
   // Destroys the daemon and the mount; their connections close. Cancel calls of the mount first.
   void kill();
   // Replaces the daemon under the same mount, as after its crash. The new one joins after `delay`.
@@ -100,6 +103,7 @@ class SimulatedNode {
   class ScopedReference;
 
   Task<> run_restarted_daemon();
+  void replace_daemon(std::unique_ptr<Node> successor);
   Task<> run_supervisor();
   Result<ScopedReference> resolve_path(std::string_view path);
   Result<ScopedReference> resolve_parent(std::string_view path);
@@ -117,6 +121,8 @@ class SimulatedNode {
   ReferenceProtection protection_;
   std::unique_ptr<SimulatedMount> mount_;
   std::unique_ptr<Node> node_;
+  WaitQueue command_ended_;
+  std::list<TaskScope> command_scopes_;
   TaskScope restart_task_{get_loop()};
   TaskScope supervisor_task_{get_loop()};
 };

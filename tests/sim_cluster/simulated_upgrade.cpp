@@ -41,7 +41,7 @@ Task<Result<>> SimulatedNode::run_upgrade(HandoverFilter filter) {
     co_return make_error(ECANCELED, "the successor has failed");
   }
   // A simulated listener cannot be shared, so the predecessor ends before the state is restored.
-  mount_->replace_daemon([&] { node_ = std::move(successor); });
+  mount_->replace_daemon([&] { replace_daemon(std::move(successor)); });
   mount_->set_backend(*node_);
   SnapshotReader reader(format, std::move(state));
   Result<> restored = node_->restore_state(reader);

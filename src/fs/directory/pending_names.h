@@ -50,6 +50,8 @@ class PendingNames : private LockHooks {
   Task<Result<>> stop();
   // True if a crash would leave no pending name.
   [[nodiscard]] bool is_empty() const;
+  [[nodiscard]] bool has_names() const { return table_.get_name_count() > 0; }
+  AdoptionBarrier& get_adoption_barrier() { return barrier_; }
 
  private:
   friend class NameExclusion;
@@ -65,7 +67,9 @@ class PendingNames : private LockHooks {
   Task<Result<bool>> try_retain_ownership(NameKey key, LockValue& value);
   Task<Result<>> release_directory(RecordNumber number);
 
-  [[nodiscard]] bool is_enabled() const { return !volume_.is_changing_version; }
+  [[nodiscard]] bool is_enabled() const {
+    return !volume_.is_changing_version && !volume_.is_preparing_snapshot;
+  }
   [[nodiscard]] bool has_unused_spare_record() const {
     return spare_records_.size() > table_.get_name_count();
   }

@@ -67,7 +67,8 @@ Task<Result<>> SystemFiles::scrub_files() {
   const auto keep_content = [](ByteSpan bytes) { return Bytes(bytes.begin(), bytes.end()); };
   for (const SystemFile file :
        {SystemFile::kDamageList, SystemFile::kScrubCursor, SystemFile::kConversionCursor,
-        SystemFile::kQuotaLimits, SystemFile::kQuotaLimitsCopy, SystemFile::kDeadLists}) {
+        SystemFile::kQuotaLimits, SystemFile::kQuotaLimitsCopy, SystemFile::kSnapshotTable,
+        SystemFile::kSnapshotTableCopy, SystemFile::kDeadLists}) {
     CO_TRY(co_await update_file(file, keep_content));
   }
   co_return {};

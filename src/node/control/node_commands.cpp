@@ -4,6 +4,7 @@
 #include "node/control/control_protocol.h"
 #include "node/control/quota_commands.h"
 #include "node/control/scrub_commands.h"
+#include "node/control/snapshot_commands.h"
 
 namespace rollfs {
 namespace {
@@ -34,6 +35,7 @@ ControlCommandTable make_node_commands(Node& node) {
   commands.emplace(kFilterPeersCommand, std::bind_front(handle_filter_peers, std::ref(node)));
   add_cluster_commands(commands, node);
   add_scrub_commands(commands, node);
+  add_snapshot_commands(commands, node);
   add_quota_commands(commands, node);
   return commands;
 }

@@ -1,0 +1,75 @@
+// Creates, lists and destroys the snapshots of the volume. See docs/snapshots.md.
+#pragma once
+
+#include "fs/snapshot/snapshot_cleaner.h"
+#include "fs/snapshot/snapshot_creation.h"
+#include "fs/snapshot/snapshot_exchange.h"
+#include "fs/snapshot/snapshot_participant.h"
+#include "fs/snapshot/snapshot_store.h"
+
+namespace rollfs {
+
+// Any member serves these calls. The coordinator runs the schedule.
+class SnapshotService {
+ public:
+  struct Dependencies {
+    NamespaceServices& services;
+    Transport& transport;
+    SnapshotStore& store;
+    DeadLists& dead_lists;
+    SnapshotCleaner& cleaner;
+    // Durably sets Superblock::has_snapshot_table.
+    std::function<Task<Result<>>()> enable_snapshot_table;
+  };
+
+  explicit SnapshotService(Dependencies dependencies);
+
+  // Precedes the first change of a daemon.
+  Task<Result<>> enter_current_epoch();
+  void start();
+  void stop();
+  void handle_view_change() { exchange_.handle_view_change(); }
+
+  // Fails unless the volume has been converted to format 2.
+  [[nodiscard]] Result<> check_format() const;
+  // Returns when the snapshot is durable. Repeats failed attempts for kCreationTimeout.
+  Task<Result<SnapshotCreation>> create_snapshot(std::string name, bool is_scheduled = false);
+  // Returns when no node can read the snapshot. Its space is freed in the background.
+  Task<Result<>> destroy_snapshot(std::string name);
+  Task<Result<>> set_schedule(SnapshotSchedule schedule);
+  Task<Result<SnapshotTable>> read_table() { return store_.read_table(); }
+  // Lags by a few seconds, unless it follows flush_member_entries().
+  Task<Result<DeadListIndex>> read_dead_lists() { return dependencies_.dead_lists.read_index(); }
+  // Returns when the dead lists have the retention entries of all members.
+  Task<Result<>> flush_member_entries(Duration timeout = kCreationTimeout);
+  // The same, and when the space of all destroyed snapshots is free.
+  Task<Result<>> wait_for_cleanup();
+
+  [[nodiscard]] EventLoop& get_loop() const { return volume_.get_loop(); }
+
+  static constexpr Duration kCreationTimeout = 60s;
+
+ private:
+  [[nodiscard]] TimePoint get_time() const { return volume_.get_loop().get_time(); }
+  [[nodiscard]] Task<Result<LockGuard>> lock_creation() const;
+  Task<Result<>> handle_request(SnapshotRequest request);
+
+  // These require the guard of lock_creation().
+  Task<Result<>> run_attempt(SnapshotCreation& creation);
+  Task<Result<>> add_incomplete_entry(const SnapshotEntry& entry);
+  Task<Result<>> switch_epoch(SnapshotCreation& creation);
+  Task<Result<>> remove_incomplete_entries();
+
+  Task<Result<>> maintain_table();
+  Task<> run_maintenance();
+
+  Dependencies dependencies_;
+  Volume& volume_;
+  SnapshotStore& store_;
+  bool is_running_ = false;
+  SnapshotParticipant participant_;
+  SnapshotExchange exchange_;
+  TaskScope tasks_;
+};
+
+}  // namespace rollfs

@@ -1,0 +1,20 @@
+// The control commands of snapshots. They return the objects that docs/snapshots.md describes.
+#pragma once
+
+#include "node/control/control_server.h"
+#include "node/node.h"
+
+namespace rollfs {
+
+inline constexpr std::string_view kSnapshotCreateCommand = "snapshot_create";    // Takes "name".
+inline constexpr std::string_view kSnapshotDestroyCommand = "snapshot_destroy";  // And "waits".
+inline constexpr std::string_view kSnapshotListCommand = "snapshot_list";
+// Takes "hourly", "daily" and "weekly".
+inline constexpr std::string_view kSnapshotScheduleCommand = "snapshot_schedule";
+// Returns the keys of the status, or fails after 1 s.
+inline constexpr std::string_view kSnapshotSummaryCommand = "snapshot_summary";
+
+// `node` must outlive `commands`.
+void add_snapshot_commands(ControlCommandTable& commands, Node& node);
+
+}  // namespace rollfs
