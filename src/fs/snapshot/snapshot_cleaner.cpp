@@ -103,7 +103,8 @@ Task<Result<SnapshotCleaner::NeededEntries>> SnapshotCleaner::free_unneeded_entr
   for (const TablePosition position : positions) {
     CO_TRY(co_await space_.wait_for_admission(SpacePriority::kSystem));
     SlotEntry entry = table_.get_entry(position);
-    if (entry.kind == SlotEntryKind::kRetainedRecord && !snapshots.is_needed(entry.epochs) && needed_copies.contains(entry.number)) {
+    if (entry.kind == SlotEntryKind::kRetainedRecord && !snapshots.is_needed(entry.epochs) &&
+        needed_copies.contains(entry.number)) {
       entry.epochs = needed_copies.at(entry.number);
       table_.replace(position, entry);
     }

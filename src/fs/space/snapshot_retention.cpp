@@ -23,7 +23,8 @@ void SnapshotRetention::advance_history(RecordNumber number, Sector& sector,
 
 void SnapshotRetention::free_record(RecordNumber number, SectorPtr sector, RecordHistory history,
                                     Epoch end_epoch) {
-  // A record with a copy has existed in the epoch before its last change. If a snapshot has that epoch, the entry thus reaches its dead list without a read of the copies.
+  // A record with a copy has existed in the epoch before its last change. If a snapshot has that
+  // epoch, the entry thus reaches its dead list without a read of the copies.
   const bool is_older = history.previous != 0 && history.epoch > 0;
   const EpochRange epochs{history.epoch - (is_older ? 1 : 0), std::max(history.epoch, end_epoch)};
   if (history.previous == 0 && !volume_.snapshots.is_needed(epochs)) {
