@@ -257,6 +257,9 @@ class KernelCache {
   virtual void invalidate_attributes(InodeId id) = 0;
   // Returns when no attributes of the inode are cached. Follows revoke_name() for a file.
   virtual Task<> revoke_attributes(InodeId id) = 0;
+  // If this is true, the pages of an open file can outlast its lock. They are invalidated before
+  // its data changes.
+  [[nodiscard]] virtual bool has_pages(InodeId /*id*/) const { return false; }
   // Returns when no page of the file is cached.
   virtual Task<> invalidate_pages(InodeId id) = 0;
   // Another node waits for a pinned file. Starts to make Filesystem::unpin_file() possible.

@@ -33,6 +33,7 @@ enum class LockType : uint8_t {
   kGroup = 11,          // The header and the bitmaps of an allocation group.
   kGrowth = 12,         // Changes of the superblock: new groups and features. There is one.
   kExecution = 13,      // PR: the node may start to execute this file. CW: to open it for writing.
+  kPages = 24,  // PR: the kernel may have pages without the kInode lock. CW: no other kernel has.
   kRange = 14,  // Adjacent kOpen and kInode locks. Only LockRanges takes it, outside the order.
 };
 

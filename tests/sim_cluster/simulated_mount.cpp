@@ -275,6 +275,7 @@ void SimulatedMount::invalidate_attributes(InodeId id) {
 }
 
 Task<> SimulatedMount::invalidate_pages(InodeId id) {
+  files_with_pages_.erase(id);
   record_call(kernel_cache_calls_.invalidated_pages, id);
   co_await yield_to_loop();
 }

@@ -78,6 +78,8 @@ class SimulatedMount : public MountFrontend,
   // As the FLUSH of a close().
   Task<Result<>> flush_descriptor(InodeId id);
   void close_descriptors(InodeId id) { open_files_.close_descriptors(filesystem_, id); }
+  // Makes has_pages() true until the next invalidation.
+  void record_page_read(InodeId id) { files_with_pages_.insert(id); }
   // See OpenFileModel. Requires is_attached().
   void record_own_change(InodeId id, uint64_t size) {
     open_files_.record_own_change(*filesystem_, id, size);
@@ -92,6 +94,7 @@ class SimulatedMount : public MountFrontend,
   void detach_filesystem(const std::vector<InodeId>& lost_files) override;
 
   void invalidate_attributes(InodeId id) override;
+  [[nodiscard]] bool has_pages(InodeId id) const override { return files_with_pages_.contains(id); }
   Task<> invalidate_pages(InodeId id) override;
   Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
@@ -229,6 +232,7 @@ class SimulatedMount : public MountFrontend,
   std::optional<uint32_t> deferral_tag_;
   std::set<InodeId> lost_files_;
   KernelCacheCalls kernel_cache_calls_;
+  std::set<InodeId> files_with_pages_;
   std::optional<KernelCacheModel> kernel_cache_;
   OpenFileModel open_files_{loop_};
   WaitQueue attached_;

@@ -206,12 +206,13 @@ Task<> WriteServer::serve_file(InodeId id) {
   while (!queue.empty()) {
     const WaitLedger::Entry obligation = add_obligation(volume_, kForwardedWriteType, id);
     Result<LockedInode> inode = co_await services_.inodes.lock(id, LockMode::kExclusive);
+    const bool is_writable = inode && co_await services_.files.prepare_data_change(*inode);
     Batch batch = std::exchange(queue, {});
     for (const PendingWrite& write : batch) {
       queued_size_ -= write.request.data.size();
     }
     // A dirty page of a pinned file would undo the writes. The request of a sender recalls it.
-    if (!inode || !is_accepting() || services_.files.is_pinned(id)) {
+    if (!is_writable || !is_accepting() || services_.files.is_pinned(id)) {
       refuse_writes(batch);
       continue;
     }

@@ -86,7 +86,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
   if (target_mode != LockMode::kProtectedRead) {
     if (const std::optional<InodeId> id = references_.find(name.number)) {
       co_await revoke_kernel_metadata(*id);
-      co_await volume_.kernel_cache.invalidate_pages(*id);
+      CO_TRY(co_await open_files_.get_pages().prepare_eviction(*id));
     }
     inodes_.evict(name.number);
   } else if (const std::optional<InodeId> id = references_.find(name.number)) {
@@ -313,6 +313,7 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
                                       WriteOptions options) {
   const InodeId id = inode->get_id();
   const uint64_t old_size = inode->get_fields().size;
+  CO_TRY(co_await prepare_data_change(inode));
   std::optional<InPlaceOverwrite> overwrite;
   const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
   if (overwrite) {

@@ -83,6 +83,8 @@ class FileData : private LockHooks {
 
   // The following methods require the kInode lock in EX.
 
+  // Precedes each change of the data or the size, under the same guard.
+  Task<Result<>> prepare_data_change(const LockedInode& inode);
   // Changes the file in its last step, so the caller can change other objects atomically with it.
   // Returns false if the write has no effect. On a full volume it fails with ENOSPC, unless it can
   // set `overwrite`, which the caller then passes to finish_overwrite().

@@ -7,6 +7,15 @@
 
 namespace rollfs {
 
+// The pin has revoked the pages, and a write-back must not wait for another node.
+Task<Result<>> FileData::prepare_data_change(const LockedInode& inode) {
+  TRY(inode->check_writable());
+  const InodeId id = inode->get_id();
+  return pins_.contains(id) && !shared_pins_.contains(id)
+             ? Result<>()
+             : open_files_.get_pages().revoke_remote_pages(inode);
+}
+
 Task<Result<>> FileData::pin_file(InodeId id) {
   if (!pins_.contains(id) || shared_pins_.contains(id)) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
@@ -14,6 +23,7 @@ Task<Result<>> FileData::pin_file(InodeId id) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
       inode->end_deferral();
     }
+    CO_TRY(co_await open_files_.get_pages().revoke_remote_pages(inode));
     pins_.try_emplace(id, inode.guard);
     shared_pins_.erase(id);
   }

@@ -94,7 +94,7 @@ Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget ta
 
 Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  CO_TRY(inode->check_writable());
+  CO_TRY(co_await prepare_data_change(inode));
   if (change.size == 0) {
     co_return make_error(EINVAL);
   }

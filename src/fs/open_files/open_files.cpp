@@ -156,6 +156,7 @@ void OpenFiles::record_close(InodeId id) {
   sizes_.stop_tracking(id);
   pusher_.discard_push(id.number);
   if (watches_.is_watching(id.number)) {
+    pages_.start_invalidation(id);
     watches_.release_locks(id.number);
   }
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fs/open_files/data_pusher.h"
+#include "fs/open_files/page_retention.h"
 #include "fs/open_files/permission_exchange.h"
 #include "fs/open_files/size_exchange.h"
 #include "fs/open_files/use_exclusion.h"
@@ -24,6 +25,7 @@ class OpenFiles {
   PermissionExchange& get_permissions() { return permissions_; }
   UseExclusion& get_uses() { return uses_; }
   DataPusher& get_pusher() { return pusher_; }
+  PageRetention& get_pages() { return pages_; }
 
   // Call it after a live upgrade, before the lock client can evict a lock.
   void restore_watches();
@@ -59,6 +61,7 @@ class OpenFiles {
   WatchSet watches_{volume_};
   SizeExchange sizes_;
   UseExclusion uses_;
+  PageRetention pages_{volume_, inodes_, references_, watches_};
   PermissionExchange permissions_{volume_, transport_, references_, client_};
   DataPusher pusher_{volume_, transport_};
   bool is_running_ = false;

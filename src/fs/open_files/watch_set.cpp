@@ -48,6 +48,10 @@ bool WatchSet::is_watching(RecordNumber number) const {
                              [this](LockName name) { return guards_.contains(name); });
 }
 
+bool WatchSet::is_watching(LockType type, RecordNumber number) const {
+  return guards_.contains(make_watch_name(make_lock_name(type, number)));
+}
+
 void WatchSet::release_all() {
   for (const auto& [name, guard] : std::exchange(guards_, {})) {
     volume_.locks.release_when_idle(name);

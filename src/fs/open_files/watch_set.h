@@ -17,6 +17,7 @@ class WatchSet {
   void restore_guards(RecordNumber number);
   void release_locks(RecordNumber number);
   [[nodiscard]] bool is_watching(RecordNumber number) const;
+  [[nodiscard]] bool is_watching(LockType type, RecordNumber number) const;
   void release_all();
   // Makes pending and later calls of watch_lock() keep no guard.
   void stop() { is_stopped_ = true; }

@@ -188,6 +188,9 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   if (changes.requires_same_size && changes.size != inode.get_fields().size) {
     co_return make_error(kErrorNotAtEnd);
   }
+  if (changes.size) {
+    CO_TRY(co_await files_.prepare_data_change(file.inode));
+  }
   const bool sets_directory_time = inode.is_directory() && changes.modification_time;
   if (sets_directory_time) {
     CO_TRY(co_await sharing_.end_sharing(file.directory));

@@ -90,6 +90,7 @@ Task<Result<>> SharedMemoryRecovery::recover_shared_memory(InodeId id, InodeId d
   has_changed |= failed.reader_tag != 0 && mark_reader_dead(header);
   if (has_changed) {
     log_info("recovering the shared memory in inode {}, one of whose nodes has left", id.number);
+    CO_TRY(co_await services_.files.prepare_data_change(inode));
     CO_TRY(co_await services_.files.stage_write(*inode, 0, header, {}, &overwrite));
   } else {
     CO_TRY(co_await services_.volume.log.wait_for_capacity());

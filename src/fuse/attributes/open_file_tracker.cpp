@@ -229,6 +229,12 @@ Task<> OpenFileTracker::wait_for_unguarded_callers(KernelInodeId inode, ReplyTra
   sizes_.change_state(inode, &CachedSize::finish_unguarded_callers);
 }
 
+// No writer waits for the invalidation that the last close has started. See PageRetention.
+bool OpenFileTracker::may_find_outdated_pages(const Request& request) const {
+  return services_.pages.is_invalidating(request.opened_inode) &&
+         table_.get_inode(request.opened_inode).open_count == 0;
+}
+
 bool OpenFileTracker::opens_new_immutable_file(const Request& request) const {
   return request.has_immutable_file && request.opened_inode != 0 &&
          !table_.get_inode(request.opened_inode).is_immutable;
@@ -270,7 +276,8 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
     }
   }
   if (has_unguarded_caller(request) || must_wait_for_copy(request) ||
-      opens_new_immutable_file(request) || may_load_mapped_library(request)) {
+      may_find_outdated_pages(request) || opens_new_immutable_file(request) ||
+      may_load_mapped_library(request)) {
     return true;
   }
   const KernelInodeId inode = find_resized_inode(request);
@@ -281,6 +288,9 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
 Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, ReplyTracker& replies) {
   if (has_unguarded_caller(request)) {
     co_await wait_for_unguarded_callers(request.opened_inode, replies);
+  }
+  if (may_find_outdated_pages(request)) {
+    co_await services_.pages.invalidate_pages(request.opened_inode);
   }
   if (must_wait_for_copy(request)) {
     co_await wait_for_copy(request);

@@ -7,6 +7,8 @@ void KernelSession::invalidate_attributes(InodeId id) {
   metadata_cache_.invalidate_attributes(table_.find_inode(id));
 }
 
+bool KernelSession::has_pages(InodeId id) const { return pages_.has_pages(table_.find_inode(id)); }
+
 Task<> KernelSession::invalidate_pages(InodeId id) {
   futexes_.record_invalidation(table_.find_inode(id));
   return pages_.invalidate_pages(table_.find_inode(id));

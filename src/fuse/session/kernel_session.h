@@ -77,6 +77,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // invalidation.cpp
   void invalidate_attributes(InodeId id) override;
+  [[nodiscard]] bool has_pages(InodeId id) const override;
   Task<> invalidate_pages(InodeId id) override;
   void recall_file(InodeId id) override;
   Task<> revoke_attributes(InodeId id) override;

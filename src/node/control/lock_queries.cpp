@@ -39,6 +39,7 @@ constexpr auto kLockTypes = std::to_array<LockTypeDescription>({
     {to_key_type(LockType::kGroup), "group"},
     {to_key_type(LockType::kGrowth), "growth"},
     {to_key_type(LockType::kExecution), "execution", LockSubject::kInode},
+    {to_key_type(LockType::kPages), "pages", LockSubject::kInode},
     {to_key_type(LockType::kRange), "range"},
     {to_key_type(LockType::kPendingNames), "pending_names", LockSubject::kInode},
     {to_key_type(LockType::kName), "name"},
