@@ -67,6 +67,9 @@ class StoreErrors {
 
   // While this is false, check_request() succeeds.
   [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
+  [[nodiscard]] bool has_lost_data(KernelInodeId inode) const {
+    return inodes_with_lost_stores_.contains(inode);
+  }
   // While this is false, check_publication() succeeds.
   [[nodiscard]] bool has_unreported_loss() const { return !unreported_losses_.empty(); }
   // For FSYNC. Returns the error of the last loss, once to each descriptor that was open then, and

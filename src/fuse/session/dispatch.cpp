@@ -1,4 +1,5 @@
 // Reads requests, and handles those that need no filesystem.
+#include "fuse/protocol/file_handle.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
 
@@ -159,8 +160,16 @@ bool KernelSession::prepare_close(KernelInodeId inode) {
 }
 
 void KernelSession::finish_close(const Request& request) {
-  recorder_.remove_outdated_marks(request.header.nodeid);
-  page_watcher_.finish_close(request);
+  const KernelInodeId inode = request.header.nodeid;
+  recorder_.remove_outdated_marks(inode);
+  // Also after an fsync has reported the loss: a successful close implies readable data.
+  if (const uint64_t handle = request.get_argument<fuse_flush_in>().fh;
+      store_errors_.has_lost_data(inode) && handle != kWorkerFileHandle &&
+      decode_file_handle(handle).loss_count != table_.get_inode(inode).loss_count) {
+    channel_.send_error(request.header.unique, EIO);
+  } else {
+    page_watcher_.finish_close(request);
+  }
 }
 
 void KernelSession::release_descriptor(const Request& request) {

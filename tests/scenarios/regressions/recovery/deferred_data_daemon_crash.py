@@ -48,13 +48,13 @@ def run_test() -> int:
 
         write_records(idle)
         os.close(idle)
-        close_error = get_error(os.close, busy)
+        errors = [get_error(call, busy) for call in (os.fsync, os.close)]
         os.chdir(cluster.get_path(0))
         results = {
             "an idle writer continues": read_file("idle") == RECORD * 3 * RECORD_COUNT,
             "a closed file is complete": read_file("closed") == RECORD * RECORD_COUNT,
             "it can be renamed": get_error(os.rename, "closed", "final") == 0,
-            "the close after a loss gives EIO": close_error == errno.EIO,
+            "fsync and close give EIO after a loss": errors == [errno.EIO] * 2,
             "so does a read on another node": get_error(read_file, "busy") == errno.EIO,
         }
     print(results)
