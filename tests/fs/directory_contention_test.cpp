@@ -135,6 +135,27 @@ TEST_F(DirectoryContentionTest, NoSplitStartsWhileANodeIsASuspect) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1000);
 }
 
+TEST_F(DirectoryContentionTest, EndOfSharingDoesNotMakeReadersWaitForALostNode) {
+  create_directories({.node_count = 5});
+  share_directory("/target");
+  for (size_t index = 0; index < 5; ++index) {
+    ASSERT_OK(get_node(index).get_attributes(target_));
+  }
+  cluster_->advance_clock(62s);
+  const ProbeCounter probes;
+  get_node(4).kill();
+  Duration longest_call{};
+  for (size_t step = 0; step < 300; ++step) {
+    const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+    ASSERT_OK(get_node(step % 4).get_attributes(target_));
+    longest_call =
+        std::max(longest_call, cluster_->get_simulator().get_elapsed_time() - start_time);
+    cluster_->advance_clock(20ms);
+  }
+  EXPECT_LT(longest_call / 1ms, 600);
+  EXPECT_EQ(probes.get_count("fs.directory_unshared"), 1);
+}
+
 TEST_F(DirectoryContentionTest, FullBucketsOfASharedDirectorySplitTogether) {
   create_directories({.node_count = 2});
   share_directory("/target");

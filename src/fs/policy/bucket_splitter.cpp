@@ -104,15 +104,18 @@ Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width
     co_return {};
   }
   std::vector<RecordClaim> claims = CO_TRY(co_await write_empty_buckets(id, missing_count));
-  // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
+  const LockedDirectory directory = CO_TRY(co_await lock_for_maintenance(id));
+  co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
+}
+
+Task<Result<LockedDirectory>> BucketSplitter::lock_for_maintenance(InodeId id) {
   for (Duration timeout = kMinIndexTimeout; !volume_.view->has_unreachable_node(); timeout *= 2) {
     Result<LockedDirectory> locked = co_await directories_.lock(id, LockMode::kExclusive, timeout);
     if (locked || locked.error().code != ETIMEDOUT) {
-      const LockedDirectory directory = CO_TRY(std::move(locked));
-      co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
+      co_return locked;
     }
   }
-  co_return {};
+  co_return make_error(EAGAIN);
 }
 
 Task<Result<>> BucketSplitter::split_for_queued_writers(const LockedDirectory& directory) {

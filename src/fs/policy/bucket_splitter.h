@@ -27,6 +27,9 @@ class BucketSplitter {
   // `spare_records` if that is neither null nor empty.
   Task<Result<>> split_full_bucket(const LockedDirectory& directory, uint64_t key,
                                    SpacePriority priority, std::vector<RecordClaim>* spare_records);
+  // Takes the index lock in EX, or fails with EAGAIN once a node is unreachable. That node keeps
+  // its mode until its recovery, and all users of the directory would queue behind the request.
+  Task<Result<LockedDirectory>> lock_for_maintenance(InodeId id);
 
  private:
   // The buckets of the hash keys [begin, end) are to be at most `max_width` wide.

@@ -243,7 +243,7 @@ bool DirectorySharing::has_single_writer(const Directory& directory) const {
 
 Task<Result<>> DirectorySharing::end_sharing_if_single_writer(InodeId id) {
   const LockGuard election = CO_TRY(co_await elect_maintainer(id));
-  LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kExclusive));
+  LockedDirectory directory = CO_TRY(co_await splitter_.lock_for_maintenance(id));
   CO_TRY(co_await times_.lock_for_reading(directory));
   if (has_single_writer(*directory)) {
     CO_TRY(co_await end_sharing(directory));
