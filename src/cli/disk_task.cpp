@@ -1,6 +1,7 @@
 #include "cli/disk_task.h"
 
 #include "disk/open_device.h"
+#include "node/mount_table.h"
 #include "runtime/reactor.h"
 
 namespace rollfs {
@@ -14,6 +15,15 @@ Task<Result<>> open_and_run(Environment environment, std::string disk_url, DiskT
 }
 
 }  // namespace
+
+Result<std::string> resolve_disk(const std::string& volume) {
+  const dev_t device_number = get_device_number(volume);
+  const std::vector<MountEntry> mounts = TRY(list_rollfs_mounts());
+  const auto mount = std::ranges::find_if(mounts, [&](const MountEntry& candidate) {
+    return device_number != 0 && get_device_number(candidate.mountpoint) == device_number;
+  });
+  return mount == mounts.end() ? volume : mount->disk_location;
+}
 
 Result<> run_disk_task(const std::string& disk_url, const DiskTask& task) {
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());

@@ -5,10 +5,10 @@
 
 #include "base/parse.h"
 #include "cli/disk_task.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "fsck/usage_scan.h"
 #include "monitor/text_format.h"
 #include "node/control/control_protocol.h"
-#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -21,16 +21,6 @@ struct UsageArguments {
   bool prints_json = false;
 };
 
-// Returns the disk of the mount that contains `volume`, or else `volume` itself.
-Result<std::string> resolve_disk(const std::string& volume) {
-  const dev_t device_number = get_device_number(volume);
-  const std::vector<MountEntry> mounts = TRY(list_rollfs_mounts());
-  const auto mount = std::ranges::find_if(mounts, [&](const MountEntry& candidate) {
-    return device_number != 0 && get_device_number(candidate.mountpoint) == device_number;
-  });
-  return mount == mounts.end() ? volume : mount->disk_location;
-}
-
 // Sends no request for the mountpoint itself, which may hang.
 Result<RecordNumber> find_directory_number(const std::string& path) {
   struct statx status{};
@@ -39,6 +29,9 @@ Result<RecordNumber> find_directory_number(const std::string& path) {
   }
   if (!S_ISDIR(status.stx_mode)) {
     return make_error(ENOTDIR, "{} is not a directory", path);
+  }
+  if (is_snapshot_number(status.stx_ino)) {
+    return make_error(EINVAL, "{} is in a snapshot; use `du` or `rollfs snapshot list`", path);
   }
   return std::max<RecordNumber>(status.stx_ino, kRootInode.number);
 }

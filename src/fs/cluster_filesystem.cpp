@@ -11,6 +11,7 @@
 #include "fs/policy/cache_budget.h"
 #include "fs/quota/quota_service.h"
 #include "fs/shared_memory/shared_memory_recovery.h"
+#include "fs/snapshot/snapshot_namespace.h"
 #include "fs/snapshot/snapshot_service.h"
 #include "fs/space/slot_adopter.h"
 #include "fs/space/slot_repair.h"
@@ -51,12 +52,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
         buckets_(volume_, space_.get_blocks(), options.cache_size / 8),
         times_(volume_, dependencies.transport, inodes_, references_, directories_),
         budget_(volume_, options.cache_size,
-                {cache_, inodes_, references_, buckets_, directories_}),
+                {cache_, inodes_, references_, buckets_, directories_, snapshot_cache_}),
         write_server_(services_, dependencies.transport),
         forwarder_(services_, dependencies.transport, write_server_,
                    std::move(dependencies.get_lease_expiry)),
         snapshots_({services_, dependencies.transport, snapshot_store_, dead_lists_, cleaner_,
-                    std::move(dependencies.enable_snapshot_table)}) {}
+                    std::move(dependencies.enable_snapshot_table),
+                    std::bind_front(&SnapshotCache::prepare_destruction, &snapshot_cache_)}) {}
 
   Task<Result<>> start() override {
     CHECK(volume_.view != nullptr);
@@ -136,6 +138,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_await damage_monitor_.stop();
     co_await write_server_.pause_until(TimePoint::max());
     prefetcher_.stop();
+    snapshot_cache_.stop();
     watcher_.stop();
     CO_TRY(co_await scratch_.confirm_all_names());
     scratch_.stop();
@@ -276,25 +279,46 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override {
     budget_.record_operation();
+    if (is_snapshot_inode(parent)) {
+      return snapshot_namespace_.lookup(parent, name);
+    }
+    if (snapshot_namespace_.is_reserved_name(parent, name)) {
+      return then(resolver_.lookup(parent, name),
+                  std::bind_front(&SnapshotNamespace::resolve_reserved_name, &snapshot_namespace_));
+    }
     return resolver_.lookup(parent, name);
   }
 
   Task<Result<InodeId>> identify_inode(RecordNumber number) override {
     budget_.record_operation();
+    if (is_snapshot_number(number)) {
+      return snapshot_namespace_.identify_inode(number);
+    }
     return inodes_.identify_inode(number);
   }
 
   Task<Result<InodeId>> get_parent(InodeId directory) override {
+    if (is_snapshot_inode(directory)) {
+      return snapshot_namespace_.get_parent(directory);
+    }
     return handles_.get_parent(directory);
   }
 
-  Task<Result<Entry>> lookup_inode(InodeId id) override { return handles_.lookup_inode(id); }
+  Task<Result<Entry>> lookup_inode(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.lookup_inode(id);
+    }
+    return handles_.lookup_inode(id);
+  }
 
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
     return directories_.get_entries_stable_time(directory);
   }
 
   Task<Result<>> add_reference(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      co_return co_await snapshot_namespace_.check_existence(id);
+    }
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     CO_TRY(co_await losses_.withdraw_deferral(id, fields));
@@ -316,12 +340,18 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      co_return nullptr;
+    }
     LockGuard guard =
         CO_TRY(co_await volume_.lock(LockType::kOpen, id.number, LockMode::kProtectedRead));
     co_return std::make_shared<LockGuard>(std::move(guard));
   }
 
   void drop_references(InodeId id, uint64_t count) override {
+    if (is_snapshot_inode(id)) {
+      return;
+    }
     references_.drop(id, count);
     orphans_.handle_reference_drop(id);
   }
@@ -329,16 +359,25 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void record_open(InodeId id) override { predictor_.handle_open(id.number); }
 
   Task<Result<>> check_use(InodeId id, ExclusiveUse use) override {
+    if (is_snapshot_inode(id)) {
+      return use == ExclusiveUse::kExecute ? Result<>() : make_error(EROFS);
+    }
     return open_files_.get_uses().check_use(id, use);
   }
 
   Task<Result<bool>> is_immutable(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return Result<bool>(true);
+    }
     return and_then(inodes_.read_stat_fields(id),
                     [](const InodeFields& fields) { return fields.is_sealed; });
   }
 
   // During the conversion, a member can still write without raising the version.
   Task<Result<std::optional<uint32_t>>> read_data_version(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      co_return 0;
+    }
     if (!volume_.has_format_2() || volume_.superblock.is_converting) {
       co_return std::nullopt;
     }
@@ -356,6 +395,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<std::optional<uint64_t>>> watch_size(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return Result<std::optional<uint64_t>>();
+    }
     return open_files_.get_sizes().read_size(id);
   }
 
@@ -387,6 +429,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<Attributes>> get_attributes(InodeId id) override {
     budget_.record_operation();
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.get_attributes(id);
+    }
     return attributes_.get_attributes(id);
   }
 
@@ -400,9 +445,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   [[nodiscard]] bool has_acls() const override { return volume_.superblock.may_have_acls(); }
 
-  Task<Result<Xattrs>> read_xattrs(InodeId id) override { return xattrs_.read_xattrs(id); }
+  Task<Result<Xattrs>> read_xattrs(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.read_xattrs(id);
+    }
+    return xattrs_.read_xattrs(id);
+  }
 
   Task<Result<AccessRules>> read_access_rules(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.read_access_rules(id);
+    }
     return xattrs_.read_access_rules(id);
   }
 
@@ -420,6 +473,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override {
+    if (snapshot_namespace_.is_read_only_name(parent, name)) {
+      return make_error(parent == kRootInode ? EEXIST : EROFS);
+    }
     if (is_applied(file.receipt)) {
       return interrupted_calls_.finish_creation(file.receipt->inode, file);
     }
@@ -433,6 +489,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check,
                            ChangeReceipt* receipt) override {
+    if (is_snapshot_inode(id) || snapshot_namespace_.is_read_only_name(parent, name)) {
+      return make_error(EROFS);
+    }
     if (is_applied(receipt)) {
       return interrupted_calls_.finish_link(receipt->inode);
     }
@@ -454,20 +513,31 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_applied(receipt)) {
       return Result<>();
     }
-    return deferred_creations_.delay_failure(
-        remove_empty_directory(services_, {parent, name, check, std::move(expected)}, receipt));
+    return and_then(check_removable(parent, name), [=, this] {
+      return deferred_creations_.delay_failure(
+          remove_empty_directory(services_, {parent, name, check, expected}, receipt));
+    });
   }
 
   Task<Result<>> rename(InodeId source_parent, std::string_view source_name, InodeId target_parent,
                         std::string_view target_name, RenameMode mode, RenameChecks checks,
                         RenameExpectations expected, ChangeReceipt* receipt) override {
+    if (snapshot_namespace_.is_read_only_name(target_parent, target_name)) {
+      return make_error(EROFS);
+    }
     if (is_applied(receipt)) {
       return Result<>();
     }
-    return deferred_creations_.delay_failure(rename_entry(
-        services_,
-        {source_parent, source_name, checks.source, std::move(expected.source), checks.whiteout},
-        {target_parent, target_name, checks.target, std::move(expected.target)}, mode, receipt));
+    ParentAndName source{source_parent, source_name, std::move(checks.source),
+                         std::move(expected.source), checks.whiteout};
+    ParentAndName target{target_parent, target_name, std::move(checks.target),
+                         std::move(expected.target)};
+    return and_then(
+        check_removable(source_parent, source_name),
+        [this, mode, receipt, from = std::move(source), to = std::move(target)]() mutable {
+          return deferred_creations_.delay_failure(
+              rename_entry(services_, std::move(from), std::move(to), mode, receipt));
+        });
   }
 
   Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
@@ -477,11 +547,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count) override {
     budget_.record_operation();
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.read_directory(id, cookie, max_count);
+    }
     return deferred_creations_.delay_result(resolver_.read_directory(id, cookie, max_count));
   }
 
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size) override {
     budget_.record_operation();
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.read(id, offset, std::min(size, kMaxTransferSize));
+    }
     prefetcher_.record_read(id);
     return files_.read(id, offset, std::min(size, kMaxTransferSize));
   }
@@ -501,6 +577,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target) override {
+    if (is_snapshot_inode(id)) {
+      return snapshot_namespace_.seek(id, offset, target);
+    }
     return files_.seek(id, offset, target);
   }
 
@@ -512,7 +591,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> pin_file(InodeId id) override { return files_.pin_file(id); }
-  Task<Result<>> pin_size(InodeId id) override { return files_.pin_size(id); }
+  Task<Result<>> pin_size(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return Result<>();
+    }
+    return files_.pin_size(id);
+  }
   void unpin_file(InodeId id) override { files_.unpin_file(id); }
 
   Task<Result<bool>> reserve_range(InodeId id, uint64_t offset, uint64_t size) override {
@@ -565,12 +649,18 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id) override {
-    return losses_.read_lost_offset(id);
+    if (is_snapshot_inode(id)) {
+      co_return std::nullopt;
+    }
+    co_return co_await losses_.read_lost_offset(id);
   }
 
   Task<Result<>> accept_lost_data(InodeId id) override { return losses_.accept_lost_data(id); }
 
   Task<Result<>> synchronize(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      co_return {};
+    }
     const bool has_lost_data = CO_TRY(co_await read_lost_offset(id)).has_value();
     files_.get_deferred_writes().protect_data(id);
     CO_TRY(co_await scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); }));
@@ -578,6 +668,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> synchronize_entries(InodeId directory) override {
+    if (is_snapshot_inode(directory)) {
+      return Result<>();
+    }
     return resolver_.lock_all_entries(directory);
   }
 
@@ -587,6 +680,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
  private:
+  // A file that has had the reserved name since before format 2 can lose it.
+  Task<Result<>> check_removable(InodeId parent, std::string_view name) {
+    if (!snapshot_namespace_.is_reserved_name(parent, name)) {
+      return is_snapshot_inode(parent) ? make_error(EROFS) : Result<>();
+    }
+    return and_then(lookup(parent, name), [this](const Entry& entry) {
+      drop_references(entry.attributes.id, 1);
+      return is_snapshot_inode(entry.attributes.id) ? make_error(EROFS) : Result<>();
+    });
+  }
+
   void set_usable_version(ProtocolVersion version) {
     volume_.usable_version = version;
     log_.set_protocol_version(version);
@@ -631,7 +735,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
   AttributeOperations attributes_{volume_,      space_, inodes_,  files_,
                                   directories_, times_, sharing_, quotas_};
   XattrOperations xattrs_{volume_, space_, inodes_, directories_, files_.get_deferred_writes()};
-  WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_};
+  SnapshotCache snapshot_cache_{volume_, space_.get_blocks(), cache_, inodes_.get_node_cache(),
+                                ledger_, snapshot_store_};
+  WalkPrefetcher prefetcher_{volume_, inodes_, files_, directories_, snapshot_cache_};
+  SnapshotNamespace snapshot_namespace_{volume_, snapshot_cache_, files_, prefetcher_};
   NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};

@@ -285,6 +285,8 @@ class KernelCache {
   [[nodiscard]] virtual std::vector<InodeId> list_open_files() const { return {}; }
   // True if the file has lost data on this node, which its inode may not show yet.
   [[nodiscard]] virtual bool has_unreported_loss(InodeId /*id*/) const { return false; }
+  // Returns the referenced inodes of all snapshots.
+  [[nodiscard]] virtual std::vector<InodeId> list_snapshot_inodes() const { return {}; }
   // Returns when the cached size of the open file is at least `size`, and with `may_have_shrunk`
   // at most the real one. Calls of the filesystem must be able to run meanwhile.
   virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {

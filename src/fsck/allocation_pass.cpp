@@ -126,6 +126,7 @@ void check_usage_counter(CheckContext& context, UnitKind kind, uint64_t used_cou
 Task<Result<>> check_allocation(CheckContext& context) {
   CO_TRY(co_await check_system_files(context));
   CO_TRY(co_await check_quotas(context));
+  CO_TRY(co_await check_snapshots(context));
   std::vector<Task<Result<>>> tasks;
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
     if (const auto& damage = context.groups[group].header_damage) {

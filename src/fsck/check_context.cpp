@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/record_copy.h"
 #include "format/system_files.h"
 #include "runtime/combinators.h"
 
@@ -22,6 +23,9 @@ Task<Result<>> run_step(const CheckContext& context, Task<Result<>> task, FsckPr
 std::string Owner::to_string() const {
   if (value_ == kSystemRecord) {
     return "a system file";
+  }
+  if (*this == from_snapshots()) {
+    return "a snapshot";
   }
   return is_inode() ? fmt::format("inode {}", value_)
                     : fmt::format("the table of slot {}", value_ & ~kSlotFlag);
@@ -75,6 +79,44 @@ void CheckContext::claim_units(UnitKind kind, uint64_t first, uint32_t count, Ow
 void CheckContext::claim_blocks(std::span<const BlockNumber> blocks, Owner owner) {
   for (const BlockNumber block : blocks) {
     claim_units(UnitKind::kBlock, block, 1, owner);
+  }
+}
+
+void CheckContext::sort_claims() {
+  for (GroupState& group : groups) {
+    std::ranges::for_each(group.claims, std::ranges::sort);
+  }
+}
+
+std::vector<UnitRange> CheckContext::list_unowned_units(UnitKind kind, UnitRange range) {
+  const GroupIndex group = superblock.get_group_of(kind, range.first);
+  const uint64_t first_unit = superblock.get_first_unit(group, kind);
+  const std::vector<Claim>& claims = groups.at(group).get_claims(kind);
+  uint64_t index = range.first - first_unit;
+  const uint64_t end = index + range.count;
+  std::vector<UnitRange> ranges;
+  const auto add_range_until = [&](uint64_t range_end) {
+    if (index < range_end) {
+      ranges.push_back({first_unit + index, range_end - index});
+    }
+  };
+  auto claim = std::ranges::upper_bound(claims, index, {}, &Claim::first_index);
+  for (claim -= claim == claims.begin() ? 0 : 1; claim != claims.end() && claim->first_index < end;
+       ++claim) {
+    if (claim->owner.is_inode()) {
+      add_range_until(claim->first_index);
+      index = std::max(index, claim->get_end());
+    }
+  }
+  add_range_until(end);
+  return ranges;
+}
+
+void CheckContext::add_history(RecordNumber number, const Metadata& record) {
+  const RecordHistory history = get_record_history(record);
+  latest_epoch = std::max(latest_epoch, history.epoch);
+  if (history.previous != 0 && !is_record_copy(record.type) && observer == nullptr) {
+    origins.emplace_back(number, record.type);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "format/inode.h"
 #include "format/pending_names.h"
 #include "format/quota.h"
+#include "format/slot.h"
 #include "fsck/fsck.h"
 #include "fsck/volume_reader.h"
 
@@ -22,6 +23,8 @@ class Owner {
  public:
   static Owner from_inode(RecordNumber number) { return Owner(number); }
   static Owner from_slot(SlotIndex slot) { return Owner(kSlotFlag | slot); }
+  // What only snapshots have. It counts as the usage of an inode that does not exist.
+  static Owner from_snapshots() { return Owner(kSlotFlag - 1); }
 
   [[nodiscard]] bool is_inode() const { return (value_ & kSlotFlag) == 0; }
   // Requires is_inode().
@@ -91,6 +94,7 @@ struct SlotTotals {
   boost::unordered_flat_set<RecordNumber> free_records;
   boost::unordered_flat_set<std::pair<RecordNumber, uint32_t>> truncations;
   std::vector<ListedOrphan> orphans;
+  std::vector<SlotEntry> retention_entries;
 };
 
 // Follows the passes for a purpose other than a check.
@@ -130,6 +134,11 @@ struct CheckContext {
   // The range must be valid.
   void claim_units(UnitKind kind, uint64_t first, uint32_t count, Owner owner);
   void claim_blocks(std::span<const BlockNumber> blocks, Owner owner);
+  void sort_claims();
+  // Returns the parts of `range` that no inode claims. The claims must be sorted.
+  std::vector<UnitRange> list_unowned_units(UnitKind kind, UnitRange range);
+  // Updates `origins` and `latest_epoch`.
+  void add_history(RecordNumber number, const Metadata& record);
   // Invalidates the results of find_inode().
   void add_inode_summary(RecordNumber number, const InodeFields& fields);
   // Returns null unless the record scan has found an intact inode at `number`.
@@ -151,6 +160,13 @@ struct CheckContext {
   std::multimap<InodeId, BucketEntry> pending_names;  // By directory.
   std::vector<GroupState> groups;
   boost::unordered_flat_map<RecordNumber, DirectorySummary> directories;
+
+  bool has_snapshot_table = false;
+  SnapshotSet snapshots;
+  SnapshotSet complete_snapshots;  // The others can be inconsistent, and nobody reads them.
+  std::map<Epoch, std::string> snapshot_names;
+  std::vector<std::pair<RecordNumber, MetadataType>> origins;  // The records with a link to a copy.
+  Epoch latest_epoch = 0;                                      // Of any record.
 };
 
 }  // namespace rollfs

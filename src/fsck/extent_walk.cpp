@@ -65,4 +65,17 @@ Task<Result<std::vector<Extent>>> read_leaf_extents(CheckContext& context, Exten
   co_return std::move(tree.extents);
 }
 
+Task<Result<>> verify_file_data(const CheckContext& context, std::vector<Extent> extents) {
+  constexpr uint64_t kReadBlockCount = kMiB / kBlockSize;
+  for (const Extent& extent : extents) {
+    for (uint64_t index = 0; index < extent.checksums.size(); index += kReadBlockCount) {
+      const Extent part = extent.clip_to(extent.key + index, extent.key + index + kReadBlockCount);
+      const Buffer data =
+          CO_TRY(co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize));
+      CO_TRY(verify_extent(context.superblock, part, data.get_span()));
+    }
+  }
+  co_return {};
+}
+
 }  // namespace rollfs

@@ -21,4 +21,7 @@ Task<Result<TreeContents>> read_tree_contents(const CheckContext& context, Exten
 Task<Result<std::vector<Extent>>> read_leaf_extents(CheckContext& context, ExtentNode root,
                                                     TreeKind kind, Owner owner);
 
+// Fails with kErrorCorrupt at the first block that does not match its checksum.
+Task<Result<>> verify_file_data(const CheckContext& context, std::vector<Extent> extents);
+
 }  // namespace rollfs

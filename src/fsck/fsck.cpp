@@ -29,6 +29,9 @@ std::string FsckReport::to_string() const {
   if (!has_backup_superblock) {
     text += "warning: the backup superblock is missing or damaged; --repair writes it\n";
   }
+  for (const std::string& name : damaged_snapshots) {
+    text += fmt::format("warning: snapshot '{}' has unreadable files\n", name);
+  }
   if (!was_shut_down_cleanly) {
     text += fmt::format("not shut down cleanly: checked as after the replay of {} logs\n",
                         unreplayed_log_count);
@@ -37,6 +40,10 @@ std::string FsckReport::to_string() const {
                       orphan_count);
   text += fmt::format("used: {} blocks ({}), {} records\n", used_block_count,
                       format_size(used_block_count * kBlockSize), used_record_count);
+  if (snapshot_count > 0 || retained_block_count > 0) {
+    text += fmt::format("{} snapshots retain {} blocks ({})\n", snapshot_count,
+                        retained_block_count, format_size(retained_block_count * kBlockSize));
+  }
   text += fmt::format("leaked: {} blocks, {} records\n", leaked_block_count, leaked_record_count);
   text += is_clean() ? "the volume is clean\n"
                      : fmt::format("the volume has {} problems\n", problem_count);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,9 @@ struct FsckReport {
   uint64_t leaked_block_count = 0;
   uint64_t leaked_record_count = 0;
   bool has_shared_blocks = false;  // A block has two owners.
+  uint64_t snapshot_count = 0;
+  uint64_t retained_block_count = 0;        // The used ones that only snapshots have.
+  std::set<std::string> damaged_snapshots;  // No longer a problem once a repair has run.
 
   void add_problem(std::string problem);
   [[nodiscard]] bool is_clean() const { return problem_count == 0; }

@@ -63,19 +63,6 @@ void check_file_extents(CheckContext& context, RecordNumber number, const InodeF
   }
 }
 
-Task<Result<>> verify_file_data(CheckContext& context, const std::vector<Extent>& extents) {
-  constexpr uint64_t kReadBlockCount = kScanBatchSize / kBlockSize;
-  for (const Extent& extent : extents) {
-    for (uint64_t index = 0; index < extent.checksums.size(); index += kReadBlockCount) {
-      const Extent part = extent.clip_to(extent.key + index, extent.key + index + kReadBlockCount);
-      const Buffer data =
-          CO_TRY(co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize));
-      CO_TRY(verify_extent(context.superblock, part, data.get_span()));
-    }
-  }
-  co_return {};
-}
-
 Task<Result<>> check_file_tree(CheckContext& context, RecordNumber number, InodeRecord inode) {
   const std::vector<Extent> extents = CO_TRY(co_await read_leaf_extents(
       context, std::move(inode.root), TreeKind::kFile, Owner::from_inode(number)));
@@ -102,6 +89,7 @@ Result<> check_record(CheckContext& context, RecordNumber number, Result<Metadat
     return {};
   }
   const Metadata sector = TRY(std::move(result));
+  context.add_history(number, sector);
   if (sector.type != MetadataType::kInode) {
     return {};
   }

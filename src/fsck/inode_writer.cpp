@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/extent_root.h"
+#include "format/record_copy.h"
 #include "format/xattrs.h"
 
 namespace rollfs {
@@ -58,6 +59,7 @@ Task<Result<>> InodeWriter::write_inode() {
     CO_TRY(co_await context_.disk.write(block * kBlockSize, {data}, Durability::kDurable));
   }
   CO_TRY(co_await context_.write_sectors(std::move(staged_records_)));
+  context_.add_history(number_, staged_inode_.metadata);
   add_charge(context_.quota_usage, {old_charge_.owners, -old_charge_.amount});
   add_charge(context_.quota_usage, new_charge_);
   co_return co_await context_.write_sectors({std::move(staged_inode_)});
@@ -81,9 +83,23 @@ Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents con
   std::vector<Extent> extents =
       TRY(unshare_extents(std::move(contents.extents), rewrite.shared_blocks));
   const ExtentNode root = TRY(stage_tree(std::move(extents), TreeKind::kFile));
+  TRY(advance_history(fields.history));
   units_.emplace_back(UnitKind::kRecord, UnitRange{number_, 1});
   new_charge_ = get_quota_charge(number_, fields);
   staged_inode_ = context_.make_record(number_, MetadataType::kInode, encode_inode(fields, root));
+  return {};
+}
+
+// A repair is a change in the current epoch like any other.
+Result<> InodeWriter::advance_history(RecordHistory& history) {
+  const Epoch epoch = context_.snapshots.current_epoch;
+  if (old_record_.type == MetadataType::kInode &&
+      context_.snapshots.is_needed({history.epoch, epoch})) {
+    Metadata copy = make_record_copy(number_, std::move(old_record_));
+    history.previous = TRY(stage_record(copy.type, std::move(copy.payload)));
+    units_.pop_back();  // protect_snapshots() claims it.
+  }
+  history.epoch = epoch;
   return {};
 }
 
@@ -91,8 +107,8 @@ Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewri
   if (rewrite.new_fields) {
     co_return InodeContents{.fields = *rewrite.new_fields};
   }
-  const Metadata sector = CO_TRY(co_await context_.reader.read_record(number_));
-  InodeRecord inode = CO_TRY(decode_inode(sector, context_.superblock));
+  old_record_ = CO_TRY(co_await context_.reader.read_record(number_));
+  InodeRecord inode = CO_TRY(decode_inode(old_record_, context_.superblock));
   old_charge_ = get_quota_charge(number_, inode.fields);
   co_return co_await salvage_inode_contents(context_, std::move(inode));
 }
@@ -138,7 +154,8 @@ Result<RecordNumber> InodeWriter::stage_directory(const InodeRewrite& rewrite,
       .directory = number_,
       .subdirectory_count = count_subdirectories(entries),
       .modification_time = contents.fields ? contents.fields->modification_time : now,
-      .change_time = now};
+      .change_time = now,
+      .history = {context_.snapshots.current_epoch}};
   return stage_record(MetadataType::kDirectoryIndex, encode_directory_index(fields, root));
 }
 
@@ -161,7 +178,8 @@ Result<> InodeWriter::stage_buckets(std::span<const BucketEntry> entries, uint64
     return stage_buckets({middle, entries.end()}, first_key + half, half, buckets);
   }
   BucketRecord bucket{.directory = number_,
-                      .inline_entries = encode_bucket_entries({entries.begin(), entries.end()})};
+                      .inline_entries = encode_bucket_entries({entries.begin(), entries.end()}),
+                      .history = {context_.snapshots.current_epoch}};
   if (encoded_size > get_bucket_inline_capacity(context_.superblock)) {
     const BlockPointer pointer =
         TRY(stage_block({MetadataType::kBucketBlock, 0, std::exchange(bucket.inline_entries, {})}));

@@ -29,6 +29,7 @@ class InodeWriter {
     UnitRange target;
   };
 
+  Result<> advance_history(RecordHistory& history);
   Task<Result<InodeContents>> read_contents(const InodeRewrite& rewrite);
   Result<> stage_inode(const InodeRewrite& rewrite, InodeContents contents,
                        DirectoryContents directory);
@@ -49,6 +50,7 @@ class InodeWriter {
   std::vector<std::pair<BlockNumber, Buffer>> staged_blocks_;
   std::vector<SectorUpdate> staged_records_;
   SectorUpdate staged_inode_;
+  Metadata old_record_;
   QuotaCharge old_charge_;
   QuotaCharge new_charge_;
 };

@@ -1,6 +1,7 @@
 // The passes of a check, in the order in which they run. Each fails only on an I/O error.
 #pragma once
 
+#include "format/dead_list.h"
 #include "format/view.h"
 #include "fsck/check_context.h"
 
@@ -36,6 +37,15 @@ Task<Result<>> check_system_files(CheckContext& context);
 // Its second step: claims the records of the quota table, and compares the counters with the
 // inodes.
 Task<Result<>> check_quotas(CheckContext& context);
+// Its third step: verifies and claims what only snapshots have.
+Task<Result<>> check_snapshots(CheckContext& context);
+
+// These take a damaged file for an empty one. The first sets the snapshots of `context`.
+Task<Result<>> load_snapshot_table(CheckContext& context);
+Task<Result<DeadListIndex>> read_dead_list_index(const CheckContext& context);
+Task<Result<Bytes>> read_intact_file(const CheckContext& context, SystemFile name);  // Or its copy.
+// Requires load_snapshot_table() and a scan of the records.
+bool is_snapshot_table_lost(const CheckContext& context);
 // Returns the system record, with the type kUnwritten if it has never been written.
 Task<Result<Metadata>> read_system_sector(const CheckContext& context);
 

@@ -27,7 +27,9 @@ Task<Result<bool>> rebuild_metadata(RepairContext& context, bool erases_stale_in
     co_return false;
   }
   CO_TRY(co_await find_owners_of_unused_blocks(context));
+  CO_TRY(co_await protect_snapshots(context));
   CO_TRY(co_await rewrite_inodes(context));
+  CO_TRY(co_await rebuild_dead_lists(context));
   CO_TRY(co_await rebuild_quota_table(context));
   CO_TRY(co_await rebuild_groups(context));
   CO_TRY(co_await rebuild_slots(context));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "format/record_copy.h"
+
 namespace rollfs {
 
 void RepairContext::add_new_directory(InodeId id, std::string correction) {
@@ -42,12 +44,6 @@ std::string RepairContext::describe_inode(RecordNumber number) const {
   return fmt::format("inode {}", number);
 }
 
-void RepairContext::sort_claims() {
-  for (GroupState& group : groups) {
-    std::ranges::for_each(group.claims, std::ranges::sort);
-  }
-}
-
 Timestamp RepairContext::get_timestamp() const {
   return {
       std::chrono::floor<std::chrono::seconds>(loop.get_wall_time().time_since_epoch()).count()};
@@ -68,7 +64,10 @@ Task<Result<>> RepairContext::erase_records(const std::vector<RecordNumber>& rec
   std::vector<SectorUpdate> sectors;
   sectors.reserve(records.size());
   for (const RecordNumber record : records) {
-    sectors.push_back(make_record(record, MetadataType::kFreeRecord, {}));
+    const auto history = histories.find(record);
+    sectors.push_back(
+        make_record(record, MetadataType::kFreeRecord,
+                    history == histories.end() ? Bytes() : encode_free_record(history->second)));
   }
   return write_sectors(std::move(sectors));
 }

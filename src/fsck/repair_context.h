@@ -50,7 +50,6 @@ struct RepairContext : CheckContext {
   [[nodiscard]] std::string get_path(RecordNumber directory, std::string_view name) const;
   // Returns the path of an inode in `links` or `file_paths`, and its number.
   [[nodiscard]] std::string describe_inode(RecordNumber number) const;
-  void sort_claims();
 
   [[nodiscard]] Timestamp get_timestamp() const;
   [[nodiscard]] SectorUpdate make_update(uint64_t offset, MetadataType type, Bytes payload) const;
@@ -60,6 +59,7 @@ struct RepairContext : CheckContext {
   }
   // Fails if a line of the report could not be printed.
   [[nodiscard]] Task<Result<>> write_sectors(std::vector<SectorUpdate> sectors) const;
+  // A record with copies keeps the link to them.
   [[nodiscard]] Task<Result<>> erase_records(const std::vector<RecordNumber>& records) const;
 
   Random& random;
@@ -79,6 +79,10 @@ struct RepairContext : CheckContext {
   std::set<RecordNumber> unused_block_owners;
   // The pending names and unfinished truncations of the inodes whose rewrite did not fit.
   std::vector<SlotEntry> slot_entries;
+  std::map<RecordNumber, RecordHistory> histories;  // Of `origins`.
+  std::vector<SlotEntry> retention_entries;
+  std::optional<Bytes> new_snapshot_table;  // Replaces one that is lost.
+  Epoch first_complete_epoch = 0;           // See DeadListIndex.
 };
 
 // Passes an I/O error on, and turns damage into an empty value.

@@ -18,7 +18,9 @@ Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber r
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
 Task<Result<>> scan_records(RepairContext& context);
-// A step of scan_records(). Keeps only the quota limits, since the repair outdates the rest.
+// Two steps of scan_records(). The second keeps only the quota limits and the snapshot table, since
+// the repair outdates the rest.
+Task<Result<>> salvage_snapshot_table(RepairContext& context);
 Task<Result<>> erase_system_files(RepairContext& context);
 // A step of scan_records(): claims the blocks of one inode, and notes its corrections.
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode);
@@ -33,9 +35,16 @@ Task<Result<std::vector<RecordNumber>>> connect_namespace(RepairContext& context
 // Sorts the claims. Read-only.
 Task<Result<>> find_owners_of_unused_blocks(RepairContext& context);
 
+// Claims what only snapshots reach, so that no later pass overwrites it, and sets
+// `context.retention_entries`. Read-only. rewrite_inodes() repeats it for what it has replaced.
+Task<Result<>> protect_snapshots(RepairContext& context);
+
 // Creates lost+found, and reports and writes every inode in `context.rewrites`, with new metadata
 // in unclaimed units. The write of the inode record switches from the old metadata to the new.
 Task<Result<>> rewrite_inodes(RepairContext& context);
+
+// Writes new dead lists from `context.retention_entries`.
+Task<Result<>> rebuild_dead_lists(RepairContext& context);
 
 // Writes a new quota table from `context.quota_usage`.
 Task<Result<>> rebuild_quota_table(RepairContext& context);

@@ -217,6 +217,7 @@ Task<Result<>> rewrite_inodes(RepairContext& context) {
   CO_TRY(
       co_await context.run_phase("rewriting inodes", std::move(tasks), kMaxConcurrentInodeCount));
   replace_claims(context, writers);
+  CO_TRY(co_await protect_snapshots(context));
   // The buckets of a directory that was not rewritten are still claimed.
   CO_TRY(co_await erase_unclaimed_buckets(context));
   co_return co_await prune_pending_names(context, writers);

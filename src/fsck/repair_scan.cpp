@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "format/record_copy.h"
 #include "fsck/group_headers.h"
 #include "fsck/inode_contents.h"
 #include "fsck/repair_passes.h"
@@ -53,6 +54,10 @@ bool is_salvageable(RecordNumber number, const InodeRecord& inode) {
 
 void add_record(RepairContext& context, RecordNumber number, const Metadata& sector,
                 std::vector<Task<Result<>>>& inspections) {
+  context.add_history(number, sector);
+  if (const RecordHistory history = get_record_history(sector); history.previous != 0) {
+    context.histories[number] = history;
+  }
   if (sector.type == MetadataType::kDirectoryBucket && number != kRootInode.number) {
     const Result<BucketRecord> bucket = decode_bucket(sector, context.superblock);
     if (bucket && (bucket->block != 0 || !bucket->inline_entries.empty())) {
@@ -126,14 +131,15 @@ Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeR
 }
 
 Task<Result<>> scan_records(RepairContext& context) {
-  CO_TRY(co_await erase_system_files(context));
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(context.superblock.group_count);
   for (GroupIndex group = 0; group < context.superblock.group_count; ++group) {
     tasks.push_back(scan_group(context, group));
   }
-  co_return co_await context.run_phase("scanning records", std::move(tasks),
-                                       kMaxConcurrentGroupCount);
+  CO_TRY(
+      co_await context.run_phase("scanning records", std::move(tasks), kMaxConcurrentGroupCount));
+  CO_TRY(co_await salvage_snapshot_table(context));
+  co_return co_await erase_system_files(context);
 }
 
 }  // namespace rollfs

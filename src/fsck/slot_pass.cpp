@@ -50,10 +50,8 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
     case SlotEntryKind::kWriteTarget:
-    case SlotEntryKind::kPruneRequest:
       break;
     case SlotEntryKind::kFreeBlocks:
-    case SlotEntryKind::kRetainedBlocks:
     case SlotEntryKind::kSurplusBlocks:
       context.claim_units(UnitKind::kBlock, entry.number, entry.detail, Owner::from_slot(slot));
       break;
@@ -72,9 +70,13 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
     case SlotEntryKind::kTruncation:
       context.slots.truncations.emplace(entry.number, entry.detail);
       break;
+    case SlotEntryKind::kRetainedBlocks:
+    case SlotEntryKind::kPruneRequest:
+    case SlotEntryKind::kRetainedRecord:
+      context.slots.retention_entries.push_back(entry);
+      break;
     case SlotEntryKind::kExtension:
     case SlotEntryKind::kPendingNames:
-    case SlotEntryKind::kRetainedRecord:
       context.claim_units(UnitKind::kRecord, entry.number, 1, Owner::from_slot(slot));
       break;
   }

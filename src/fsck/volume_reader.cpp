@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/copy_bytes.h"
+#include "format/system_files.h"
 
 namespace rollfs {
 
@@ -21,6 +22,9 @@ Task<Result<Metadata>> VolumeReader::read_sector(uint64_t offset) const {
 }
 
 Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
+  if (number != kSystemRecord && !superblock_.is_valid_record(number)) {
+    return make_error(kErrorCorrupt, "record {} does not exist", number);
+  }
   return read_sector(superblock_.get_record_offset(number));
 }
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -116,6 +117,16 @@ void SimulatedMount::set_backend(MountBackend& backend) {
 uint64_t SimulatedMount::get_reference_count(InodeId id) const {
   const auto reference = references_.find(id);
   return reference == references_.end() ? 0 : reference->second.count;
+}
+
+std::vector<InodeId> SimulatedMount::list_snapshot_inodes() const {
+  std::vector<InodeId> ids;
+  for (const auto& [id, reference] : references_) {
+    if (is_snapshot_inode(id) && !reference.is_freed) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 std::vector<RecordNumber> SimulatedMount::list_references() const {

@@ -115,6 +115,7 @@ class SimulatedMount : public MountFrontend,
   [[nodiscard]] std::vector<InodeId> list_open_files() const override {
     return open_files_.list_open_files();
   }
+  [[nodiscard]] std::vector<InodeId> list_snapshot_inodes() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override {
     return open_files_.update_size(id, size, may_have_shrunk);
   }

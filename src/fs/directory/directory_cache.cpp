@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "format/record_copy.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -84,6 +85,9 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
 
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,
                                                    std::optional<Duration> timeout) {
+  if (is_snapshot_inode(id)) {
+    return make_error(EROFS);
+  }
   Task<Result<LockGuard>> acquisition = index_locks_.acquire(id.number, mode);
   if (LockGuard* guard = find_ready_value(acquisition)) {
     if (std::shared_ptr<Directory> cached = find(id.number); cached && cached->get_id() == id) {

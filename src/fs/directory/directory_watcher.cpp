@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -96,6 +97,9 @@ Task<Result<>> DirectoryWatcher::prepare_downconversion(LockName name, LockMode 
 
 // A rejoin pins every directory of the kernel at once, and each follower reads from the disk.
 void DirectoryWatcher::start_following(InodeId id, std::shared_ptr<void> pin) {
+  if (is_snapshot_inode(id)) {
+    return;
+  }
   if (!pin) {
     spawn_follower(id, nullptr);
   } else if (!is_stopped_) {

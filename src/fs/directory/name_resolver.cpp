@@ -2,24 +2,11 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/directory/listing_builder.h"
 #include "fs/policy/hint.h"
 
 namespace rollfs {
 namespace {
-
-// A listing is in hash order, so its cookies survive splits. "." and ".." come first.
-constexpr uint64_t kDotCookie = 1;
-constexpr uint64_t kDotDotCookie = 2;
-constexpr int kCookieShift = 2;
-
-uint64_t to_cookie(uint64_t name_hash) { return (name_hash >> kCookieShift) + kDotDotCookie + 1; }
-
-uint64_t to_first_key(uint64_t cookie) {
-  if (cookie <= kDotDotCookie) {
-    return 0;
-  }
-  return get_hash_key((std::min(cookie, to_cookie(UINT64_MAX)) - to_cookie(0)) << kCookieShift);
-}
 
 // Returns a placeholder if `error` is damage. A directory has none: it cannot be removed without
 // knowing that it is empty.
@@ -220,7 +207,7 @@ Task<Result<LockedDirectory>> NameResolver::lock_for_listing(InodeId id, uint64_
   NameExclusion exclusion(pending_names_);
   while (true) {
     LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
-    if (cookie > kDotDotCookie || exclusion.check_directory(*directory)) {
+    if (cookie > ListingBuilder::kDotDotCookie || exclusion.check_directory(*directory)) {
       co_return directory;
     }
     directory = {};
@@ -240,28 +227,17 @@ Task<Result<>> NameResolver::lock_all_entries(InodeId id) {
 Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,
                                                                        size_t max_count) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, cookie));
-  std::vector<DirectoryEntry> entries;
-  if (cookie < kDotCookie) {
-    entries.push_back({".", id.number, S_IFDIR, kDotCookie});
-  }
-  if (cookie < kDotDotCookie) {
+  ListingBuilder listing(cookie, max_count);
+  if (cookie < ListingBuilder::kDotDotCookie) {
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
-    entries.push_back({"..", fields.parent.number, S_IFDIR, kDotDotCookie});
+    listing.add_dot_entries(id.number, fields.parent.number);
   }
-  std::vector<ListedInode> listed_inodes;
-  const std::function<bool(const Bucket&)> collect_entries = [&](const Bucket& bucket) {
-    for (const BucketEntry& entry : bucket.get_entries()) {
-      if (to_cookie(entry.hash) > cookie && entries.size() < max_count) {
-        entries.push_back({entry.name, entry.inode.number, entry.file_type, to_cookie(entry.hash)});
-        listed_inodes.push_back({entry.inode, S_ISDIR(entry.file_type), to_cookie(entry.hash)});
-      }
-    }
-    return entries.size() < max_count;
+  const std::function<bool(const Bucket&)> collect_entries = [&listing](const Bucket& bucket) {
+    return listing.add_entries(bucket.get_entries());
   };
-  CO_TRY(co_await directories_.visit_buckets(directory, to_first_key(cookie), collect_entries));
-  prefetcher_.record_listing(id.number, cookie == 0, listed_inodes);
-  entries.resize(std::min(entries.size(), max_count));
-  co_return entries;
+  CO_TRY(co_await directories_.visit_buckets(directory, listing.get_first_key(), collect_entries));
+  prefetcher_.record_listing(id.number, cookie == 0, listing.get_listed_inodes());
+  co_return listing.take_entries();
 }
 
 }  // namespace rollfs

@@ -6,6 +6,7 @@
 #include "format/directory.h"
 #include "format/extent_root.h"
 #include "fs/inode/block_reader.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -255,8 +256,9 @@ bool ExtentTree::try_evict_node(const Node& node) {
   // The guard is refused during an EX guard and during a downconversion.
   if (node.block == 0 || node.sequence > volume_.log.get_durable_sequence() ||
       std::ranges::any_of(node.children, is_loaded) ||
-      !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, inode_),
-                                       LockMode::kProtectedRead)) {
+      (!is_snapshot_number(inode_) &&
+       !volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, inode_),
+                                        LockMode::kProtectedRead))) {
     return false;
   }
   count_probe("fs.extent_node_evicted");

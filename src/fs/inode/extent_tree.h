@@ -34,7 +34,7 @@ class ExtentTree {
   ExtentTree(Volume& volume, BlockPool& blocks, TreeKind kind, RecordNumber inode,
              const Epoch& owner_epoch, ExtentNode root);
 
-  // For a file only.
+  // For a file, or a directory of a snapshot.
   void enable_eviction(ExtentNodeCache& cache) { cache_ = &cache; }
 
   // Loads the nodes that find() and replace() need for the range.

@@ -48,6 +48,9 @@ class FileData : private LockHooks {
   // Uses the RemoteReader if it can, which it never does while the inode is cached.
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<BufferList>> lock_and_read(InodeId id, uint64_t offset, size_t size);
+  // These two ignore an unfinished hole. The second also ignores dirty data.
+  Task<Result<BufferList>> read_locked(LockedInode inode, uint64_t offset, size_t size);
+  static Task<Result<uint64_t>> seek_locked(Inode& inode, uint64_t offset, SeekTarget target);
   // Loads at most the first `max_size` bytes of a file or a symbolic link into the cache.
   Task<Result<>> prefetch_data(InodeId id, uint64_t max_size);
   Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
@@ -126,7 +129,6 @@ class FileData : private LockHooks {
   [[nodiscard]] bool is_private(const Inode& inode) const;
 
   Task<Result<BufferList>> read_remotely(InodeId id, uint64_t offset, size_t size);
-  Task<Result<BufferList>> read_locked(LockedInode inode, uint64_t offset, size_t size);
   Task<Result<>> write_locked(LockedInode inode, uint64_t offset, ByteSpan data,
                               WriteOptions options);
   // Updates the fields after the blocks of a write that ends at `end_offset` are in place.

@@ -76,13 +76,17 @@ Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget ta
     inode = {};
     inode = CO_TRY(co_await lock_with_exact_extents(id));
   }
-  CO_TRY(inode->check_readable(kMaxFileSize));  // Lost data must not pass for a hole.
-  const uint64_t size = inode->get_fields().size;
+  co_return co_await seek_locked(*inode, offset, target);
+}
+
+Task<Result<uint64_t>> FileData::seek_locked(Inode& inode, uint64_t offset, SeekTarget target) {
+  CO_TRY(inode.check_readable(kMaxFileSize));  // Lost data must not pass for a hole.
+  const uint64_t size = inode.get_fields().size;
   if (offset >= size) {
     co_return make_error(ENXIO);
   }
   const auto find_block = target == SeekTarget::kData ? find_data_block : find_hole_block;
-  const uint64_t block = CO_TRY(co_await find_block(inode->extents, offset / kBlockSize));
+  const uint64_t block = CO_TRY(co_await find_block(inode.extents, offset / kBlockSize));
   if (block < divide_rounding_up(size, kBlockSize)) {
     co_return std::max(offset, block * kBlockSize);
   }

@@ -4,14 +4,18 @@
 #include "format/record_copy.h"
 #include "fs/inode/hole_reservation.h"
 #include "fs/policy/hint.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
 
-Result<> reject_placeholder(InodeId id) {
+Result<> check_live_inode(InodeId id) {
   if (id.number == 0) {
     return make_error(kErrorCorrupt, "inode {} is damaged", id.generation);
+  }
+  if (is_snapshot_inode(id)) {
+    return make_error(EROFS);
   }
   return {};
 }
@@ -170,7 +174,7 @@ void InodeCache::evict(RecordNumber number) {
 }
 
 Task<Result<LockedInode>> InodeCache::lock(InodeId id, LockMode mode) {
-  TRY(reject_placeholder(id));
+  TRY(check_live_inode(id));
   Task<Result<LockGuard>> acquisition = acquire_lock(id, mode);
   if (LockGuard* guard = find_ready_value(acquisition);
       guard != nullptr && !CancellationFlag::is_any_set()) {
@@ -313,7 +317,7 @@ Task<Result<InodeFields>> InodeCache::read_fields(InodeId id) {
 }
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id) {
-  TRY(reject_placeholder(id));
+  TRY(check_live_inode(id));
   Task<Result<LockGuard>> acquisition = acquire_lock(id, LockMode::kProtectedRead);
   if (const LockGuard* guard = find_ready_value(acquisition)) {
     if (const std::optional<InodeFields> fields = find_stat_fields(id, *guard)) {
@@ -344,7 +348,7 @@ Task<Result<InodeFields>> InodeCache::wait_for_stat_fields(InodeId id,
 }
 
 Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGuard& guard) {
-  CO_TRY(reject_placeholder(id));
+  CO_TRY(check_live_inode(id));
   if (const std::optional<InodeFields> fields = find_stat_fields(id, guard)) {
     co_return *fields;
   }

@@ -25,18 +25,27 @@ Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t 
 
 }  // namespace
 
+void apply_index_fields(Attributes& attributes, const DirectoryIndexFields& index) {
+  attributes.link_count = attributes.link_count == 0 ? 0 : 2 + index.subdirectory_count;
+  attributes.size = kBlockSize;
+  attributes.modification_time = index.modification_time;
+  attributes.change_time = std::max(attributes.change_time, index.change_time);
+}
+
+void apply_shared_time(Attributes& attributes, const DirectoryIndexFields& index, Timestamp time) {
+  if (time > index.change_time) {
+    attributes.modification_time = time;
+    attributes.change_time = std::max(attributes.change_time, time);
+  }
+}
+
 Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
   const InodeFields& fields = inode.get_fields();
   Attributes attributes =
       make_file_attributes(inode.get_id(), fields, inode.get_dirty_hole_count());
-  if (directory == nullptr) {
-    return attributes;
+  if (directory != nullptr) {
+    apply_index_fields(attributes, directory->get_fields());
   }
-  const DirectoryIndexFields& index = directory->get_fields();
-  attributes.link_count = fields.link_count == 0 ? 0 : 2 + index.subdirectory_count;
-  attributes.size = kBlockSize;
-  attributes.modification_time = index.modification_time;
-  attributes.change_time = std::max(fields.change_time, index.change_time);
   return attributes;
 }
 
@@ -44,11 +53,7 @@ Attributes AttributeOperations::report_attributes(const LockedFile& file) {
   const Directory* directory = file.directory.directory.get();
   Attributes attributes = make_attributes(*file.inode, directory);
   if (directory != nullptr && directory->get_fields().is_shared) {
-    if (const Timestamp time = times_.report_shared_time(*directory);
-        time > directory->get_fields().change_time) {
-      attributes.modification_time = time;
-      attributes.change_time = std::max(attributes.change_time, time);
-    }
+    apply_shared_time(attributes, directory->get_fields(), times_.report_shared_time(*directory));
     attributes.max_cache_duration = DirectoryTimes::kMaxCacheDuration;
   }
   return attributes;

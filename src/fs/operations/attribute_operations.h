@@ -6,6 +6,10 @@
 
 namespace rollfs {
 
+// These two turn the attributes of a directory's inode into those of the directory.
+void apply_index_fields(Attributes& attributes, const DirectoryIndexFields& index);
+void apply_shared_time(Attributes& attributes, const DirectoryIndexFields& index, Timestamp time);
+
 class AttributeOperations {
  public:
   AttributeOperations(Volume& volume, SpaceManager& space, InodeCache& inodes, FileData& files,

@@ -2,6 +2,7 @@
 
 #include "base/heap.h"
 #include "fs/policy/hint.h"
+#include "fs/snapshot/snapshot_cache.h"
 
 namespace rollfs {
 namespace {
@@ -47,11 +48,13 @@ uint64_t CacheBudget::get_metadata_size() const {
   return std::min(pinned_size, cache_size_ / 2) +
          (subtract_saturating(locks.cached_lock_count, reference_count) * kLockSize) +
          (caches_.inodes.get_count() * kInodeSize) + caches_.inodes.get_node_cache().get_size() +
-         (caches_.directories.get_count() * kDirectorySize) + caches_.buckets.get_size();
+         (caches_.directories.get_count() * kDirectorySize) + caches_.buckets.get_size() +
+         caches_.snapshots.get_size();
 }
 
 void CacheBudget::update_limits() {
   caches_.inodes.get_node_cache().set_capacity(cache_size_ / 8);
+  caches_.snapshots.set_capacity(cache_size_ / 6);
   const uint64_t max_share = cache_size_ / 2;
   const uint64_t metadata_size = get_metadata_size();
   extend_heap_huge_pages(metadata_size + caches_.data.get_size());

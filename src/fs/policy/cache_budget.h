@@ -5,6 +5,8 @@
 
 namespace rollfs {
 
+class SnapshotCache;
+
 // Each side is entitled to half of the size, and may use what the other does not. Metadata leaves
 // the cache with its lock, which takes messages, so a fifth is kept free for data to grow into.
 class CacheBudget {
@@ -15,6 +17,7 @@ class CacheBudget {
     const ReferenceTable& references;
     BucketCache& buckets;
     const DirectoryCache& directories;
+    SnapshotCache& snapshots;
   };
 
   CacheBudget(Volume& volume, uint64_t cache_size, Caches caches)

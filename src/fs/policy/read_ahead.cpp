@@ -1,6 +1,7 @@
 #include "fs/policy/read_ahead.h"
 
 #include "fs/policy/hint.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -10,6 +11,14 @@ constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxLoadCount = 32;
 // How many windows ahead of the data the extent nodes are loaded.
 constexpr uint64_t kExtentWindowFactor = 8;
+
+// The guard keeps the blocks from being freed. There is none if a writer is waiting.
+LockGuard try_lock_blocks(const Volume& volume, InodeId id) {
+  return volume.locks.acquire_if_cached(
+      is_snapshot_inode(id) ? make_lock_name(LockType::kSnapshots, kSnapshotTableLock)
+                            : make_lock_name(LockType::kInode, id.number),
+      LockMode::kProtectedRead);
+}
 
 Task<> load_extents(LockedInode inode, uint64_t begin, uint64_t end) {
   std::ignore = co_await inode->extents.load(begin, end);  // As in ReadAhead::load().
@@ -61,9 +70,7 @@ void ReadAhead::start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_bl
   state.requested_end = std::max(state.requested_end, end_block);
   while (state.requested_end < file_end && state.requested_end + load_size <= end_block + window &&
          loads_.size() < kMaxLoadCount) {
-    // The guard keeps the blocks from being freed. There is none if a writer is waiting.
-    LockGuard guard = volume_.locks.acquire_if_cached(make_lock_name(LockType::kInode, number),
-                                                      LockMode::kProtectedRead);
+    LockGuard guard = try_lock_blocks(volume_, inode->get_id());
     const uint64_t begin = state.requested_end;
     const uint64_t end = std::min(begin + load_size, file_end);
     if (!guard || !loads_.try_emplace({number, begin}, end).second) {
@@ -82,8 +89,7 @@ void ReadAhead::start_extent_load(const std::shared_ptr<Inode>& inode, uint64_t 
   if (inode->extents.get_root_level() == 0 || extents_end >= begin + (window / 2)) {
     return;
   }
-  if (LockGuard guard = volume_.locks.acquire_if_cached(
-          make_lock_name(LockType::kInode, inode->get_id().number), LockMode::kProtectedRead)) {
+  if (LockGuard guard = try_lock_blocks(volume_, inode->get_id())) {
     const uint64_t first_block = std::max(begin, std::exchange(extents_end, begin + window));
     tasks_.spawn_inline(load_extents({std::move(guard), inode}, first_block, begin + window));
   }

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "fs/policy/hint.h"
+#include "fs/snapshot/snapshot_cache.h"
 
 namespace rollfs {
 namespace {
@@ -159,6 +160,10 @@ void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window
 }
 
 Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t window) {
+  if (is_snapshot_inode(entry.id)) {
+    std::ignore = co_await load_snapshot_inode(entry.id, kind, window);
+    co_return;
+  }
   const RecordNumber number = entry.id.number;
   if (!inodes_.contains(number)) {
     count_probe("fs.entry_prefetched");
@@ -193,9 +198,34 @@ Task<Result<>> WalkPrefetcher::load_directory(InodeId id, WalkKind kind, int64_t
   if (directory->get_fields().is_shared) {
     co_return {};
   }
-  int64_t credit = window;
-  const std::function<bool(const Bucket&)> load_entries = [&](const Bucket& bucket) {
-    for (const BucketEntry& entry : bucket.get_entries()) {
+  const std::function<bool(const Bucket&)> load_entries =
+      [load = make_entry_loader(kind, window)](const Bucket& bucket) {
+        return load(bucket.get_entries());
+      };
+  CO_TRY(co_await directories_.visit_buckets(directory, 0, load_entries));
+  if (kind == WalkKind::kRemoval) {
+    for (const LockType type : {LockType::kDirectoryIndex, LockType::kInode}) {
+      volume_.locks.prefetch(make_lock_name(type, id.number), LockMode::kExclusive);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> WalkPrefetcher::load_snapshot_inode(InodeId id, WalkKind kind, int64_t window) {
+  const LockedSnapshotInode file = CO_TRY(co_await snapshots_.lock_inode(id));
+  if (file->is_directory()) {
+    co_return co_await snapshots_.visit_buckets(file, 0, make_entry_loader(kind, window));
+  }
+  if (kind == WalkKind::kData) {
+    CO_TRY(co_await files_.read_locked({{}, file.inode}, 0, kMaxDataSize));
+  }
+  co_return {};
+}
+
+std::function<bool(const std::vector<BucketEntry>&)> WalkPrefetcher::make_entry_loader(
+    WalkKind kind, int64_t window) {
+  return [this, kind, window, credit = window](const std::vector<BucketEntry>& entries) mutable {
+    for (const BucketEntry& entry : entries) {
       const ListedInode listed{entry.inode, S_ISDIR(entry.file_type)};
       if (listed.is_directory || kind != WalkKind::kDirectories) {
         credit -= get_weight(listed);
@@ -207,13 +237,6 @@ Task<Result<>> WalkPrefetcher::load_directory(InodeId id, WalkKind kind, int64_t
     }
     return true;
   };
-  CO_TRY(co_await directories_.visit_buckets(directory, 0, load_entries));
-  if (kind == WalkKind::kRemoval) {
-    for (const LockType type : {LockType::kDirectoryIndex, LockType::kInode}) {
-      volume_.locks.prefetch(make_lock_name(type, id.number), LockMode::kExclusive);
-    }
-  }
-  co_return {};
 }
 
 }  // namespace rollfs

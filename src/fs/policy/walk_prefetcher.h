@@ -11,6 +11,8 @@
 
 namespace rollfs {
 
+class SnapshotCache;
+
 struct ListedInode {
   InodeId id;
   bool is_directory = false;
@@ -19,11 +21,13 @@ struct ListedInode {
 
 class WalkPrefetcher {
  public:
-  WalkPrefetcher(Volume& volume, InodeCache& inodes, FileData& files, DirectoryCache& directories)
+  WalkPrefetcher(Volume& volume, InodeCache& inodes, FileData& files, DirectoryCache& directories,
+                 SnapshotCache& snapshots)
       : volume_(volume),
         inodes_(inodes),
         files_(files),
         directories_(directories),
+        snapshots_(snapshots),
         tasks_(volume.get_loop()) {}
 
   // `entries` are the next ones that a listing of `directory` returned.
@@ -58,11 +62,17 @@ class WalkPrefetcher {
   Task<> load_entry(ListedInode entry, WalkKind kind, int64_t window);
   Task<Result<>> load_file(InodeId id, WalkKind kind);
   Task<Result<>> load_directory(InodeId id, WalkKind kind, int64_t window);
+  Task<Result<>> load_snapshot_inode(InodeId id, WalkKind kind, int64_t window);
+  // The result starts the loads of the entries of a bucket, and returns false when `window` is
+  // full.
+  std::function<bool(const std::vector<BucketEntry>&)> make_entry_loader(WalkKind kind,
+                                                                         int64_t window);
 
   Volume& volume_;
   InodeCache& inodes_;
   FileData& files_;
   DirectoryCache& directories_;
+  SnapshotCache& snapshots_;
   std::list<Listing> listings_;  // The most recently used is at the front.
   boost::unordered_flat_map<RecordNumber, std::list<Listing>::iterator> listings_by_directory_;
   TaskScope tasks_;

@@ -226,6 +226,7 @@ Task<Result<>> SnapshotService::destroy_snapshot(std::string name) {
   CO_TRY(check_format());
   const LockGuard guard =
       CO_TRY(co_await volume_.lock(LockType::kSnapshots, kSnapshotTableLock, LockMode::kExclusive));
+  co_await dependencies_.prepare_destruction();
   CO_TRY(co_await store_.update_table([&name](SnapshotTable& table) -> Result<> {
     if (table.find_by_name(name) == nullptr) {
       return make_error(ENOENT, "there is no snapshot '{}'", name);
@@ -256,6 +257,27 @@ Task<Result<>> SnapshotService::flush_member_entries(Duration timeout) {
 Task<Result<>> SnapshotService::wait_for_cleanup() {
   CO_TRY(co_await dependencies_.cleaner.clean_up());
   co_return co_await flush_member_entries();
+}
+
+// The entries of a member that fails meanwhile can be in no list.
+Task<Result<std::vector<RecordNumber>>> SnapshotService::list_changed_records(Epoch old_snapshot,
+                                                                              Epoch new_snapshot) {
+  const TimePoint deadline = get_time() + kCreationTimeout;
+  for (; get_time() < deadline; co_await sleep_for(get_loop(), 100ms)) {
+    const uint64_t view_epoch = volume_.view->epoch;
+    CO_TRY(co_await dependencies_.services.quotas.wait_for_adoptions());
+    const Result<> result = co_await wait_for_cleanup();
+    if (!result && result.error().code == EAGAIN) {
+      continue;
+    }
+    CO_TRY(result);
+    std::vector<RecordNumber> records =
+        CO_TRY(co_await dependencies_.dead_lists.list_changed_records(old_snapshot, new_snapshot));
+    if (volume_.view->epoch == view_epoch) {
+      co_return records;
+    }
+  }
+  co_return make_error(EAGAIN, "a member does not answer; see `rollfs status`");
 }
 
 Task<Result<>> SnapshotService::maintain_table() {

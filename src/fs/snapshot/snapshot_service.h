@@ -20,6 +20,7 @@ class SnapshotService {
     SnapshotCleaner& cleaner;
     // Durably sets Superblock::has_snapshot_table.
     std::function<Task<Result<>>()> enable_snapshot_table;
+    std::function<Task<>()> prepare_destruction;  // See SnapshotCache.
   };
 
   explicit SnapshotService(Dependencies dependencies);
@@ -44,6 +45,9 @@ class SnapshotService {
   Task<Result<>> flush_member_entries(Duration timeout = kCreationTimeout);
   // The same, and when the space of all destroyed snapshots is free.
   Task<Result<>> wait_for_cleanup();
+  // See DeadLists. Includes the changes of all members, also of failed ones.
+  Task<Result<std::vector<RecordNumber>>> list_changed_records(Epoch old_snapshot,
+                                                               Epoch new_snapshot);
 
   [[nodiscard]] EventLoop& get_loop() const { return volume_.get_loop(); }
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "fs/snapshot/snapshot_id.h"
 #include "fuse/protocol/file_handle.h"
 #include "runtime/continuation.h"
 
@@ -16,7 +17,8 @@ constexpr uint64_t kStatBlockSize = 512;
 
 template <auto Execute>
 Task<Result<Reply>> Operations::access_file(Request& request) {
-  if (!access_times_.is_access(request) || is_frozen_()) {
+  if (!access_times_.is_access(request) || is_frozen_() ||
+      is_snapshot_inode(table_.get_inode(request.header.nodeid).id)) {
     return (this->*Execute)(request);
   }
   const InodeId id = TRY(resolve_inode(request.header.nodeid));

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "format/file_types.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 
@@ -22,14 +23,20 @@ inline constexpr FuseNodeId kPersistentNodeIdFlag = FuseNodeId{1} << 63U;
 inline constexpr unsigned kNodeIdNumberBitCount = 37;
 
 // Includes 26 bits of the generation, because after a rejoin the kernel can know both a freed file
-// and the next one with its number.
+// and the next one with its number. The number of a snapshot's inode is never reused.
 constexpr FuseNodeId make_persistent_node_id(InodeId id) {
+  if (is_snapshot_inode(id)) {
+    return id.number;
+  }
   return id == kRootInode ? FUSE_ROOT_ID
                           : kPersistentNodeIdFlag |
                                 (FuseNodeId{id.generation} << kNodeIdNumberBitCount) | id.number;
 }
 
 constexpr RecordNumber get_record_number(FuseNodeId persistent_id) {
+  if ((persistent_id & kPersistentNodeIdFlag) == 0) {
+    return persistent_id;
+  }
   return persistent_id % (FuseNodeId{1} << kNodeIdNumberBitCount);
 }
 

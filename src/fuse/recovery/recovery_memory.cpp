@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "fs/inode/scratch_journal.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -126,7 +127,7 @@ Bytes RecoveryMemory::load_description() const {
 std::vector<RecordNumber> RecoveryMemory::list_references() const {
   std::vector<RecordNumber> numbers;
   for (const RecordedInode& inode : std::span(inodes).first(inode_limit)) {
-    if (inode.lookup_count > 0 && !inode.is_freed) {
+    if (inode.lookup_count > 0 && !inode.is_freed && !is_snapshot_inode(inode.id)) {
       numbers.push_back(inode.id.number);
     }
   }

@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "fuse/session/kernel_session.h"
 #include "runtime/continuation.h"
 
@@ -22,7 +23,9 @@ Task<> KernelSession::run_request(PendingRequest& request) {
 }
 
 Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
-  if (request.header.opcode == FUSE_OPEN && scheduler_.get_change_policy() == ChangePolicy::kFail) {
+  if (request.header.opcode == FUSE_OPEN &&
+      (scheduler_.get_change_policy() == ChangePolicy::kFail ||
+       is_snapshot_inode(table_.get_inode(request.header.nodeid).id))) {
     // Root can remount a snapshot read-write, and write-backs bypass the change policy.
     if ((request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
       return make_error(EROFS);
@@ -240,6 +243,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     state.may_have_synchronous_descriptor &= state.open_count++ > 0;
     state.may_have_synchronous_descriptor |= (flags & O_DSYNC) != 0;  // O_SYNC includes this bit.
     writable_pages_.add_descriptor(inode, flags, request.header.pid);
+  } else if (request.is_page_read() && is_snapshot_inode(table_.get_inode(inode).id)) {
+    shared_state_.inodes_with_pages.insert(inode);  // They end with the snapshot.
   } else if (request.is_page_read() && !table_.get_inode(inode).is_immutable) {
     shared_state_.inodes_with_pages.insert(inode);
     futexes_.record_page_read(inode);

@@ -1,4 +1,5 @@
 // Forwards the KernelCache calls of the filesystem.
+#include "fs/snapshot/snapshot_id.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -52,7 +53,19 @@ OpenCounts KernelSession::get_open_counts(InodeId id) const {
 }
 
 std::vector<InodeId> KernelSession::list_open_files() const {
-  return open_files_.list_open_files();
+  std::vector<InodeId> ids = open_files_.list_open_files();
+  std::erase_if(ids, is_snapshot_inode);
+  return ids;
+}
+
+std::vector<InodeId> KernelSession::list_snapshot_inodes() const {
+  std::vector<InodeId> ids;
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    if (const InodeId id = table_.get_inode(inode).id; is_snapshot_inode(id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 bool KernelSession::has_unreported_loss(InodeId id) const {

@@ -91,6 +91,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override;
   [[nodiscard]] std::vector<InodeId> list_open_files() const override;
   [[nodiscard]] bool has_unreported_loss(InodeId id) const override;
+  [[nodiscard]] std::vector<InodeId> list_snapshot_inodes() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
   Task<> update_ownership(InodeId id) override;
   Task<> update_permissions(Attributes attributes, uint64_t version) override;

@@ -79,6 +79,45 @@ Task<Result<>> run_list(const Json& /*request*/, Json& output, SnapshotService& 
   co_return {};
 }
 
+Result<SnapshotEntry> find_named_snapshot(const SnapshotTable& table, const Json& request,
+                                          const char* key) {
+  const auto name = TRY(get_control_argument<std::string>(request, key));
+  TRY(check_snapshot_name(name));
+  if (const SnapshotEntry* entry = table.find_by_name(name)) {
+    return *entry;
+  }
+  return make_error(ENOENT, "there is no snapshot '{}'", name);
+}
+
+Task<Result<>> run_changes(const Json& request, Json& output, SnapshotService& snapshots) {
+  constexpr size_t kMaxRecordCount = kMaxControlMessageSize / 16;
+  const auto first_record = CO_TRY(get_control_argument<uint64_t>(request, "first_record"));
+  CO_TRY(snapshots.check_format());
+  const SnapshotTable table = CO_TRY(co_await snapshots.read_table());
+  const SnapshotEntry first = CO_TRY(find_named_snapshot(table, request, "old_name"));
+  const SnapshotEntry last = CO_TRY(find_named_snapshot(table, request, "new_name"));
+  if (first.epoch > last.epoch) {
+    co_return make_error(EINVAL, "snapshot '{}' is newer than '{}'; swap the two", first.name,
+                         last.name);
+  }
+  output = {{"old_epoch", first.epoch}, {"new_epoch", last.epoch}, {"records", nullptr}};
+  if (first_record == UINT64_MAX) {
+    co_return {};
+  }
+  Result<std::vector<RecordNumber>> records =
+      co_await snapshots.list_changed_records(first.epoch, last.epoch);
+  if (!records) {
+    co_return records.error().code == kErrorCorrupt || records.error().code == ENOSPC
+        ? Result<>()
+        : Failure(records.error());
+  }
+  records->erase(records->begin(), std::ranges::lower_bound(*records, first_record));
+  output["is_complete"] = records->size() <= kMaxRecordCount;
+  records->resize(std::min(records->size(), kMaxRecordCount));
+  output["records"] = *records;
+  co_return {};
+}
+
 Task<Result<>> run_schedule(const Json& request, Json& output, SnapshotService& snapshots) {
   SnapshotSchedule schedule;
   schedule.hourly_count = CO_TRY(get_control_argument<uint16_t>(request, "hourly"));
@@ -124,6 +163,7 @@ void add_snapshot_commands(ControlCommandTable& commands, Node& node) {
   add_command(kSnapshotCreateCommand, run_create);
   add_command(kSnapshotDestroyCommand, run_destroy);
   add_command(kSnapshotListCommand, run_list);
+  add_command(kSnapshotChangesCommand, run_changes);
   add_command(kSnapshotScheduleCommand, run_schedule);
   add_command(kSnapshotSummaryCommand, run_summary);
 }

@@ -9,6 +9,9 @@ namespace rollfs {
 inline constexpr std::string_view kSnapshotCreateCommand = "snapshot_create";    // Takes "name".
 inline constexpr std::string_view kSnapshotDestroyCommand = "snapshot_destroy";  // And "waits".
 inline constexpr std::string_view kSnapshotListCommand = "snapshot_list";
+// Takes "old_name", "new_name" and "first_record". Returns "old_epoch", "new_epoch", and the next
+// changed "records" with "is_complete". Those are null if their list is damaged or lacks space.
+inline constexpr std::string_view kSnapshotChangesCommand = "snapshot_changes";
 // Takes "hourly", "daily" and "weekly".
 inline constexpr std::string_view kSnapshotScheduleCommand = "snapshot_schedule";
 // Returns the keys of the status, or fails after 1 s.

@@ -1,0 +1,163 @@
+#include "cli/snapshot_diff_command.h"
+
+#include <sys/stat.h>
+
+#include "base/escape.h"
+#include "cli/disk_task.h"
+#include "fsck/snapshot_diff.h"
+#include "node/control/control_client.h"
+#include "node/control/control_protocol.h"
+#include "node/control/snapshot_commands.h"
+
+namespace rollfs {
+namespace {
+
+using Json = nlohmann::json;
+
+struct DiffArguments {
+  std::string mountpoint;
+  std::string old_name;
+  std::string new_name;
+  std::string format = "text";
+  bool prints_json = false;
+};
+
+// Both are indexed by ChangeKind.
+constexpr std::string_view kChangeSymbols = "-R+M";
+constexpr auto kChangeNames =
+    std::to_array<std::string_view>({"removed", "renamed", "added", "modified"});
+
+Result<Json> request_records(const DiffArguments& arguments, RecordNumber first_record) {
+  return call_daemon(arguments.mountpoint,
+                     {{"command", kSnapshotChangesCommand},
+                      {"old_name", arguments.old_name},
+                      {"new_name", arguments.new_name},
+                      {"first_record", first_record}},
+                     kNoControlTimeout);
+}
+
+Result<> check_epochs(const Json& response, const DiffQuery& query) {
+  if (response.at("old_epoch") != query.old_snapshot ||
+      response.at("new_epoch") != query.new_snapshot) {
+    return make_error(ESTALE, "one of the snapshots was replaced during the comparison");
+  }
+  return {};
+}
+
+Result<DiffQuery> request_query(const DiffArguments& arguments) {
+  Json response = TRY(request_records(arguments, 0));
+  DiffQuery query{response.at("old_epoch"), response.at("new_epoch"), std::nullopt,
+                  /*plans_backup=*/arguments.format != "text"};
+  std::vector<RecordNumber> records;
+  while (!response.at("records").is_null()) {
+    std::ranges::copy(response.at("records").get<std::vector<RecordNumber>>(),
+                      std::back_inserter(records));
+    if (response.at("is_complete")) {
+      query.changed_records = std::move(records);
+      return query;
+    }
+    response = TRY(request_records(arguments, records.back() + 1));
+    TRY(check_epochs(response, query));
+  }
+  fmt::print(stderr, "the list of changes since '{}' is incomplete; comparing all files\n",
+             arguments.old_name);
+  return query;
+}
+
+std::string format_path(const std::string& path, uint32_t file_type) {
+  return escape_control_characters(path) + (S_ISDIR(file_type) ? "/" : "");
+}
+
+std::string format_text(const std::vector<PathChange>& changes) {
+  std::string text;
+  for (const PathChange& change : changes) {
+    text += fmt::format(
+        "{}\t{}{}\n", kChangeSymbols.at(static_cast<size_t>(change.kind)),
+        change.old_path.empty() ? "" : format_path(change.old_path, change.file_type) + "\t",
+        format_path(change.path, change.file_type));
+  }
+  return text;
+}
+
+std::string format_json(const std::vector<PathChange>& changes) {
+  Json list = Json::array();
+  for (const PathChange& change : changes) {
+    list.push_back({{"change", kChangeNames.at(static_cast<size_t>(change.kind))},
+                    {"path", replace_invalid_utf8(change.path)},
+                    {"is_directory", S_ISDIR(change.file_type)}});
+    if (!change.old_path.empty()) {
+      list.back()["old_path"] = replace_invalid_utf8(change.old_path);
+    }
+  }
+  return Json{{"changes", std::move(list)}}.dump(2) + "\n";
+}
+
+std::string format_path_list(const BackupPlan& plan, std::string_view format) {
+  std::set<std::string> paths = format == "restic" ? plan.leaf_paths : plan.removed_paths;
+  for (const auto& [path, file_type] : plan.copied_paths) {
+    if (format == "rsync" ||
+        (format == "obsolete" && (!S_ISDIR(file_type) || plan.replaced_files.contains(path)))) {
+      paths.insert(path);
+    }
+  }
+  std::string text;
+  for (const std::string& path : paths) {
+    // rsync takes a leading '#' or ';' for a comment, even with --from0.
+    text += fmt::format("{}{}{}", path == "." ? "" : "./", path, '\0');
+  }
+  return text;
+}
+
+Task<Result<>> compute_diff(const DiffQuery& query, SnapshotDiff& diff, Environment environment,
+                            BlockDevice& disk) {
+  diff = CO_TRY(co_await compare_snapshots(environment.loop, disk, query));
+  co_return {};
+}
+
+Result<> run_diff(const DiffArguments& arguments) {
+  const DiffQuery query = TRY(request_query(arguments));
+  const std::string disk_location = TRY(resolve_disk(arguments.mountpoint));
+  SnapshotDiff diff;
+  const Result<> result =
+      run_disk_task(disk_location, std::bind_front(compute_diff, std::cref(query), std::ref(diff)));
+  // A destruction explains any failure, and voids a success.
+  const Json response = TRY(request_records(arguments, UINT64_MAX));
+  TRY(check_epochs(response, query));
+  TRY(result);
+
+  const auto format_changes = arguments.prints_json ? format_json : format_text;
+  const std::string text = query.plans_backup ? format_path_list(diff.backup, arguments.format)
+                                              : format_changes(diff.changes);
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    return make_system_error("cannot write to standard output");
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_snapshot_diff_command(CLI::App& snapshot_command, CommandAction& action) {
+  const auto arguments = std::make_shared<DiffArguments>();
+  CLI::App* command =
+      snapshot_command.add_subcommand("diff", "List the paths that differ between two snapshots");
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "A rollfs mount")->required();
+  command->add_option("OLD", arguments->old_name, "The earlier snapshot")->required();
+  command->add_option("NEW", arguments->new_name, "The later snapshot")->required();
+  CLI::Option* format =
+      command
+          ->add_option("--format", arguments->format,
+                       "text: lines with +, -, M or R. The others are null-terminated paths, for "
+                       "rsync --files-from, for restic backup --files-from-raw, and for removal "
+                       "before that backup is restored")
+          ->check(CLI::IsMember({"text", "rsync", "restic", "obsolete"}))
+          ->capture_default_str();
+  command->add_flag("--json", arguments->prints_json, "Print JSON")->excludes(format);
+  command->footer(
+      "Example:\n"
+      "  rollfs snapshot diff /mnt/farm monday tuesday --format rsync > changes\n"
+      "  rsync -aHAXI --from0 --files-from=changes --delete-missing-args --force \\\n"
+      "      /mnt/farm/.snapshots/tuesday/ /backup/farm/");
+  bind_action(*command, action, run_diff, arguments);
+}
+
+}  // namespace rollfs

@@ -1,0 +1,202 @@
+#include "fs/snapshot/snapshot_namespace.h"
+
+#include "fs/directory/listing_builder.h"
+#include "fs/directory/name_resolver.h"
+#include "fs/operations/xattr_operations.h"
+
+namespace rollfs {
+namespace {
+
+constexpr uint32_t kListMode = S_IFDIR | 0555;
+constexpr Duration kListCacheDuration = 100ms;  // Nothing invalidates those attributes.
+
+// A name of a snapshot, which the caller has locked, leads to `id`.
+Task<Result<Entry>> resolve_entry(SnapshotCache& cache, InodeId id) {
+  const Result<std::shared_ptr<SnapshotInode>> inode = co_await cache.get_inode(id.number);
+  if (inode ? (*inode)->get_id() != id : inode.error().code == ESTALE) {
+    co_return make_error(kErrorCorrupt, "snapshot {} has lost inode {}",
+                         get_snapshot_epoch(id.number), get_snapshot_record(id.number));
+  }
+  co_return Entry{CO_TRY(inode)->attributes, /*is_name_cacheable=*/true};
+}
+
+}  // namespace
+
+Task<Result<Entry>> SnapshotNamespace::resolve_reserved_name(Result<Entry> live_entry) {
+  if (live_entry || live_entry.error().code != ENOENT) {
+    co_return live_entry;
+  }
+  co_return Entry{CO_TRY(co_await get_list_attributes()), /*is_name_cacheable=*/true};
+}
+
+Task<Result<Entry>> SnapshotNamespace::lookup(InodeId parent, std::string_view name) {
+  const uint64_t hash = CO_TRY(check_and_hash_name(name, volume_.superblock));
+  if (parent == kSnapshotListInode) {
+    co_return co_await lookup_snapshot(name);
+  }
+  const LockedSnapshotInode directory = CO_TRY(co_await cache_.lock_inode(parent));
+  const BucketEntry entry = CO_TRY(co_await cache_.find_entry(directory, hash, name));
+  prefetcher_.record_lookup(parent.number, {entry.inode, S_ISDIR(entry.file_type)});
+  co_return co_await resolve_entry(cache_, entry.inode);
+}
+
+Task<Result<Entry>> SnapshotNamespace::lookup_snapshot(std::string_view name) {
+  const LockGuard guard = CO_TRY(co_await cache_.lock_table());
+  const std::vector<SnapshotEntry> snapshots = CO_TRY(co_await cache_.read_snapshots());
+  const auto snapshot = std::ranges::find(snapshots, name, &SnapshotEntry::name);
+  if (snapshot == snapshots.end()) {
+    co_return make_error(ENOENT);
+  }
+  co_return co_await resolve_entry(cache_, make_snapshot_id(snapshot->epoch, kRootInode));
+}
+
+Task<Result<InodeId>> SnapshotNamespace::identify_inode(RecordNumber number) {
+  if (number == kSnapshotListInode.number) {
+    co_return kSnapshotListInode;
+  }
+  co_return CO_TRY(co_await cache_.lock_record(number))->get_id();
+}
+
+Task<Result<InodeId>> SnapshotNamespace::get_parent(InodeId directory) {
+  if (directory == kSnapshotListInode) {
+    co_return kRootInode;
+  }
+  co_return CO_TRY(co_await cache_.lock_inode(directory))->get_parent();
+}
+
+Task<Result<Entry>> SnapshotNamespace::lookup_inode(InodeId id) {
+  co_return Entry{CO_TRY(co_await get_attributes(id))};
+}
+
+Task<Result<>> SnapshotNamespace::check_existence(InodeId id) {
+  if (id != kSnapshotListInode) {
+    const LockGuard guard = CO_TRY(co_await cache_.lock_snapshot(get_snapshot_epoch(id.number)));
+  }
+  co_return {};
+}
+
+Task<Result<Attributes>> SnapshotNamespace::get_attributes(InodeId id) {
+  if (id == kSnapshotListInode) {
+    co_return co_await get_list_attributes();
+  }
+  co_return CO_TRY(co_await cache_.lock_inode(id))->attributes;
+}
+
+// An NFS client keeps a listing while the times stay, so their nanoseconds count the changes.
+Task<Result<Attributes>> SnapshotNamespace::get_list_attributes() {
+  const LockGuard guard = CO_TRY(co_await cache_.lock_table());
+  const std::vector<SnapshotEntry> snapshots = CO_TRY(co_await cache_.read_snapshots());
+  const auto count = static_cast<uint32_t>(snapshots.size());
+  const Timestamp time = snapshots.empty() ? Timestamp()
+                                           : Timestamp{snapshots.back().creation_time.seconds,
+                                                       (2 * (snapshots.back().epoch + 1)) - count};
+  co_return Attributes{.id = kSnapshotListInode,
+                       .mode = kListMode,
+                       .link_count = 2 + count,
+                       .size = kBlockSize,
+                       .access_time = time,
+                       .modification_time = time,
+                       .change_time = time,
+                       .max_cache_duration = kListCacheDuration};
+}
+
+Task<Result<Xattrs>> SnapshotNamespace::read_xattrs(InodeId id) {
+  if (id == kSnapshotListInode) {
+    co_return Xattrs();
+  }
+  const LockedSnapshotInode inode = CO_TRY(co_await cache_.lock_inode(id));
+  CO_TRY(co_await inode->xattrs.load());
+  co_return inode->xattrs.get_all();
+}
+
+Task<Result<AccessRules>> SnapshotNamespace::read_access_rules(InodeId id) {
+  if (id == kSnapshotListInode) {
+    co_return AccessRules{{.mode = kListMode}};
+  }
+  const LockedSnapshotInode inode = CO_TRY(co_await cache_.lock_inode(id));
+  if (volume_.superblock.may_have_acls()) {
+    CO_TRY(co_await inode->xattrs.load());
+  }
+  co_return get_access_rules(volume_, *inode.inode);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotNamespace::read_directory(InodeId id,
+                                                                            uint64_t cookie,
+                                                                            size_t max_count) {
+  return id == kSnapshotListInode ? list_snapshots(cookie, max_count)
+                                  : list_entries(id, cookie, max_count);
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotNamespace::list_snapshots(uint64_t cookie,
+                                                                            size_t max_count) {
+  const LockGuard guard = CO_TRY(co_await cache_.lock_table());
+  const std::vector<SnapshotEntry> snapshots = CO_TRY(co_await cache_.read_snapshots());
+  std::vector<BucketEntry> entries;
+  for (const SnapshotEntry& snapshot : snapshots) {
+    const InodeId root = make_snapshot_id(snapshot.epoch, kRootInode);
+    entries.push_back({/*hash=*/root.number, snapshot.name, root, S_IFDIR});
+  }
+  ListingBuilder listing(cookie, max_count);
+  listing.add_dot_entries(kSnapshotListInode.number, kRootInode.number);
+  listing.add_entries(entries);
+  co_return listing.take_entries();
+}
+
+Task<Result<std::vector<DirectoryEntry>>> SnapshotNamespace::list_entries(InodeId id,
+                                                                          uint64_t cookie,
+                                                                          size_t max_count) {
+  const LockedSnapshotInode directory = CO_TRY(co_await cache_.lock_inode(id));
+  ListingBuilder listing(cookie, max_count);
+  listing.add_dot_entries(id.number, directory->get_parent().number);
+  CO_TRY(co_await cache_.visit_buckets(directory, listing.get_first_key(),
+                                       std::bind_front(&ListingBuilder::add_entries, &listing)));
+  prefetcher_.record_listing(id.number, cookie == 0, listing.get_listed_inodes());
+  co_return listing.take_entries();
+}
+
+Task<Result<LockedSnapshotInode>> SnapshotNamespace::lock_file(InodeId id) {
+  if (id != kSnapshotListInode) {
+    LockedSnapshotInode inode = CO_TRY(co_await cache_.lock_inode(id));
+    if (!inode->is_directory()) {
+      co_return inode;
+    }
+  }
+  co_return make_error(EISDIR);
+}
+
+// The extents in an unfinished hole are not part of the file.
+Task<Result<BufferList>> SnapshotNamespace::read(InodeId id, uint64_t offset, size_t size) {
+  prefetcher_.record_read(id);
+  const LockedSnapshotInode file = CO_TRY(co_await lock_file(id));
+  const InodeFields& fields = file->get_fields();
+  const uint64_t end =
+      offset + std::min<uint64_t>(size, fields.size - std::min(offset, fields.size));
+  const uint64_t hole_begin = std::clamp(fields.hole_begin * kBlockSize, offset, end);
+  const uint64_t hole_end = std::clamp(fields.hole_end * kBlockSize, offset, end);
+  if (hole_begin == hole_end) {
+    co_return co_await files_.read_locked({{}, file.inode}, offset, size);
+  }
+  BufferList data =
+      CO_TRY(co_await files_.read_locked({{}, file.inode}, offset, hole_begin - offset));
+  data.push_back(Buffer::copy_from({}, hole_end - hole_begin));
+  const BufferList tail =
+      CO_TRY(co_await files_.read_locked({{}, file.inode}, hole_end, end - hole_end));
+  data.insert(data.end(), tail.begin(), tail.end());
+  co_return data;
+}
+
+Task<Result<uint64_t>> SnapshotNamespace::seek(InodeId id, uint64_t offset, SeekTarget target) {
+  const LockedSnapshotInode file = CO_TRY(co_await lock_file(id));
+  const uint64_t hole_begin = file->get_fields().hole_begin * kBlockSize;
+  const uint64_t hole_end = file->get_fields().hole_end * kBlockSize;
+  const uint64_t found = CO_TRY(co_await FileData::seek_locked(*file.inode, offset, target));
+  if (target == SeekTarget::kHole) {
+    co_return offset < hole_end ? std::min(found, std::max(offset, hole_begin)) : found;
+  }
+  if (hole_begin <= found && found < hole_end) {
+    co_return co_await FileData::seek_locked(*file.inode, hole_end, target);
+  }
+  co_return found;
+}
+
+}  // namespace rollfs

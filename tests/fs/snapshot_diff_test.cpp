@@ -1,0 +1,139 @@
+// The differences of two snapshots, against those of their complete trees.
+#include "fsck/snapshot_diff.h"
+
+#include "fs/snapshot/snapshot_service.h"
+#include "fs/snapshot_tree_fixture.h"
+
+namespace rollfs {
+namespace {
+
+// Keeps what a backup restores. The identity of a file becomes its first path.
+std::map<std::string, std::pair<FileImage, std::string>> to_restorable_state(
+    const TreeImage& tree) {
+  std::map<InodeId, std::string> first_paths;
+  std::map<std::string, std::pair<FileImage, std::string>> state;
+  for (auto [path, file] : tree) {
+    const std::string& first_path = first_paths.emplace(file.attributes.id, path).first->second;
+    file.attributes.id = {};
+    file.attributes.change_time = {};
+    state[path] = {std::move(file), first_path};
+  }
+  return state;
+}
+
+void remove_subtree(TreeImage& tree, const std::string& path) {
+  std::erase_if(tree, [&](const auto& file) {
+    return file.first == path || file.first.starts_with(path + "/");
+  });
+}
+
+// As rsync does, gives each copied file a new inode, which only the copied links share.
+TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& source) {
+  for (const std::string& path : plan.removed_paths) {
+    EXPECT_TRUE(copy.contains(path) && !source.contains(path)) << path;
+    remove_subtree(copy, path);
+  }
+  for (const auto& [path, file_type] : plan.copied_paths) {
+    EXPECT_EQ(plan.replaced_files.contains(path),
+              S_ISDIR(file_type) && copy.contains(path) && !S_ISDIR(copy[path].attributes.mode));
+    EXPECT_TRUE(path == "." || std::ranges::any_of(plan.leaf_paths,
+                                                   [&](const std::string& leaf) {
+                                                     return leaf == path ||
+                                                            leaf.starts_with(path + "/");
+                                                   }))
+        << path;
+    if (!S_ISDIR(file_type)) {
+      remove_subtree(copy, path);
+    }
+    (copy[path] = source.at(path)).attributes.id.number += UINT32_MAX;
+  }
+  return copy;
+}
+
+class SnapshotDiffTest : public SnapshotTreeFixture {
+ protected:
+  SnapshotDiff run_diff(Epoch old_snapshot, Epoch new_snapshot, bool uses_dead_lists = true) {
+    DiffQuery query{old_snapshot, new_snapshot, std::nullopt, /*plans_backup=*/true};
+    if (uses_dead_lists) {
+      query.changed_records = require_value(get_node(1).run_task(
+          get_filesystem(1).get_snapshots().list_changed_records(old_snapshot, new_snapshot)));
+    }
+    SimulatedProcess& process = cluster_->get_tool_process();
+    return require_value(cluster_->get_simulator().run_task(
+        process, compare_snapshots(process.get_environment().loop, *open_disk(), query)));
+  }
+};
+
+TEST_F(SnapshotDiffTest, ListsEachKindOfChange) {
+  start_cluster();
+  SimulatedNode& node = get_node(0);
+  for (const char* directory : {"/kept", "/moved", "/removed", "/links"}) {
+    create_files(directory, 2, "old");
+  }
+  ASSERT_OK(node.link_file("/kept/0", "/links/link"));
+  const Epoch first = create_snapshot("first");
+  ASSERT_OK(get_node(1).write_file("/kept/0", "new"));
+  ASSERT_OK(get_node(2).rename_file("/moved", "/renamed"));
+  ASSERT_OK(node.write_file("/transient", ""));
+  create_snapshot("between");
+  ASSERT_OK(node.unlink_file("/transient"));
+  create_files("/added", 1);
+  ASSERT_OK(node.rename_file("/removed/1", "/added/1"));
+  ASSERT_OK(node.unlink_file("/removed/0"));
+  ASSERT_OK(node.remove_directory("/removed"));
+  const Epoch second = create_snapshot("second");
+  ASSERT_OK(node.write_file("/kept/1", "later"));
+
+  using enum ChangeKind;
+  EXPECT_EQ(run_diff(first, second).changes,
+            (std::vector<PathChange>{{".", kModified, S_IFDIR},
+                                     {"added", kAdded, S_IFDIR},
+                                     {"added/0", kAdded, S_IFREG},
+                                     {"added/1", kRenamed, S_IFREG, "removed/1"},
+                                     {"kept/0", kModified, S_IFREG},
+                                     {"links/link", kModified, S_IFREG},
+                                     {"removed", kRemoved, S_IFDIR},
+                                     {"removed/0", kRemoved, S_IFREG},
+                                     {"renamed", kRenamed, S_IFDIR, "moved"}}));
+  EXPECT_THAT(run_diff(first, first).changes, testing::IsEmpty());
+}
+
+TEST_F(SnapshotDiffTest, ReadsNoUnchangedDirectory) {
+  start_cluster();
+  create_files("/changed", 3);
+  create_files("/unchanged", 1000);
+  const Epoch first = create_snapshot("first");
+  ASSERT_OK(get_node(0).write_file("/changed/1", "new"));
+  const Epoch second = create_snapshot("second");
+  const uint64_t read_count = get_disk().get_statistics().read_count;
+  EXPECT_EQ(run_diff(first, second).changes.size(), 1);
+  EXPECT_LT(get_disk().get_statistics().read_count - read_count, 50);
+}
+
+class RandomSnapshotDiffTest : public SnapshotDiffTest,
+                               public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSnapshotDiffTest, testing::ValuesIn(list_seeds()));
+
+TEST_P(RandomSnapshotDiffTest, PlanTurnsTheOldTreeIntoTheNewOne) {
+  start_cluster({.seed = GetParam()});
+  change_tree(60);
+  std::map<std::string, Epoch> epochs;
+  for (size_t index = 0; index < 5; ++index) {
+    epochs[std::to_string(index)] = record_snapshot(std::to_string(index));
+    change_tree(1 + generate_below(15));
+  }
+  destroy_snapshot(std::to_string(generate_below(5)));
+  for (const auto& [old_name, old_tree] : images_) {
+    for (auto next = images_.upper_bound(old_name); next != images_.end(); ++next) {
+      const auto& [new_name, new_tree] = *next;
+      const SnapshotDiff diff = run_diff(epochs[old_name], epochs[new_name]);
+      EXPECT_TRUE(to_restorable_state(apply_plan(diff.backup, old_tree, new_tree)) ==
+                  to_restorable_state(new_tree))
+          << old_name << " to " << new_name;
+      EXPECT_EQ(diff.changes, run_diff(epochs[old_name], epochs[new_name], false).changes);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rollfs
