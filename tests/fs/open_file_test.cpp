@@ -138,6 +138,17 @@ TEST_P(OpenFileTest, EachChangeOfTheSizeReachesAnOpenFileBeforeItReturns) {
   EXPECT_EQ(require_value(get_node(2).get_attributes(id_)).size, 3);
 }
 
+TEST_P(OpenFileTest, SlowWatcherHandlesARepeatedUpdateOnce) {
+  create_shared_file();
+  ASSERT_OK(open_descriptor(1, kRead));
+  OpenFileModel& kernel = get_mount(1).get_open_files();
+  kernel.set_update_delay(3s);
+  const uint64_t update_count = kernel.get_update_count();
+  ASSERT_OK(get_node(0).truncate_file(id_, 5));
+  EXPECT_GT(count_requests(), 10);
+  EXPECT_EQ(kernel.get_update_count(), update_count + 1);
+}
+
 TEST_P(ManyWatchersTest, WriterNeedsNoLinkToTheWatchers) {
   open_everywhere();
   cluster_->set_links_blocked({clients_[0]}, {clients_[1], clients_[2]}, true);

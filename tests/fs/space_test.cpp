@@ -1,6 +1,7 @@
 // A full volume: who gets ENOSPC, what still works, and that all space comes back.
 #include "fs/filesystem_fixture.h"
 #include "fs/space/space_manager.h"
+#include "runtime/combinators.h"
 #include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
@@ -36,11 +37,38 @@ class SpaceTest : public FilesystemTest {
   FreeSpace empty_space_;
 };
 
+Task<Result<>> append_once(Filesystem& filesystem, InodeId file, ByteSpan data) {
+  CO_TRY(co_await filesystem.write(file, 0, data, {.is_append = true}));
+  co_return {};
+}
+
 Task<Result<>> append_until_failure(Filesystem& filesystem, InodeId file) {
   const Bytes data(16 * kBlockSize);
   while (true) {
-    CO_TRY(co_await filesystem.write(file, 0, data, {.is_append = true}));
+    CO_TRY(co_await append_once(filesystem, file, data));
   }
+}
+
+class PoolRefillTest : public FilesystemTest {};
+
+TEST_F(PoolRefillTest, ConcurrentWritersShareTheCommitOfAClaim) {
+  constexpr Duration kLatency = 50ms;
+  constexpr size_t kWriterCount = 24;
+  start_cluster({.disk = {.size = 2 * kGiB, .latency = kLatency}});
+  SimulatedNode& node = get_node(0);
+  std::vector<InodeId> files(kWriterCount);
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    files[index] = require_value(node.create_file(fmt::format("/{}", index)));
+  }
+  const Bytes data(kMiB);
+  const TimePoint start_time = node.get_loop().get_time();
+  std::vector<Task<Result<>>> writes;
+  writes.reserve(kWriterCount);
+  for (const InodeId file : files) {
+    writes.push_back(append_once(node.get_mount(), file, data));
+  }
+  ASSERT_OK(node.run_task(run_all(node.get_loop(), std::move(writes))));
+  EXPECT_LT((node.get_loop().get_time() - start_time) / kLatency, kWriterCount / 2);
 }
 
 TEST_F(SpaceTest, WriteFailsOnlyWhenThePoolsOfAllNodesAreEmpty) {

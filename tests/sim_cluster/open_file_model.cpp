@@ -60,7 +60,8 @@ std::vector<InodeId> OpenFileModel::list_open_files() const {
 Task<> OpenFileModel::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {
   if (const auto found = files_.find(id); found != files_.end()) {
     found->second.size = may_have_shrunk ? size : std::max(size, found->second.size);
-    co_await sleep_for(loop_, kUpdateDuration);
+    ++update_count_;
+    co_await sleep_for(loop_, kUpdateDuration + update_delay_);
   }
 }
 

@@ -27,6 +27,8 @@ class OpenFileModel {
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const;
   [[nodiscard]] std::vector<InodeId> list_open_files() const;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk);
+  void set_update_delay(Duration delay) { update_delay_ = delay; }
+  [[nodiscard]] uint64_t get_update_count() const { return update_count_; }
 
  private:
   struct File {
@@ -36,6 +38,8 @@ class OpenFileModel {
 
   EventLoop& loop_;
   std::map<InodeId, File> files_;
+  Duration update_delay_{};
+  uint64_t update_count_ = 0;
 };
 
 }  // namespace rollfs

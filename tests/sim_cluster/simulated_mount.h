@@ -87,6 +87,7 @@ class SimulatedMount : public MountFrontend,
   [[nodiscard]] uint64_t get_cached_size(InodeId id) const {
     return open_files_.get_cached_size(id);
   }
+  OpenFileModel& get_open_files() { return open_files_; }
 
   Task<> attach_filesystem(Filesystem& filesystem) override;
   void resume_filesystem(Filesystem& filesystem) override;
