@@ -17,6 +17,7 @@ namespace {
 
 // A pool is refilled by one batch, and trimmed when it exceeds this many batches.
 constexpr uint64_t kMaxBatchesPerPool = 4;
+constexpr uint64_t kMaxBlockBatchSize = 32 * kMiB / kBlockSize;
 constexpr size_t kMaxFragmentCount = 1024;
 constexpr size_t kMaxFreedRangeCount = 4 * kMaxFragmentCount;
 constexpr size_t kMaxWaitingReservationCount = 4;
@@ -101,7 +102,7 @@ uint64_t choose_batch_size(const Superblock& superblock, UnitKind kind, uint64_t
 }
 
 uint64_t choose_block_batch_size(const Superblock& superblock) {
-  return choose_batch_size(superblock, UnitKind::kBlock, 128, 32 * kMiB / kBlockSize);
+  return choose_batch_size(superblock, UnitKind::kBlock, 128, kMaxBlockBatchSize);
 }
 
 }  // namespace
@@ -204,6 +205,8 @@ Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePr
   while (true) {
     if (needs_refill(count, priority)) {
       const uint64_t headroom = get_headroom(priority);
+      awaited_block_count_ += count;
+      const ScopeExit end_refill([&] { awaited_block_count_ -= count; });
       const LockGuard space_guard =
           CO_TRY(co_await refill(UnitKind::kBlock, count + headroom, priority));
       if (get_headroom(priority) > headroom) {
@@ -560,7 +563,9 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
     Result<uint64_t> result;
     if (kind == UnitKind::kBlock) {
       result = co_await claim_blocks(
-          may_use_reserve ? count - count_units(kind) : std::max(count, block_batch_size_),
+          may_use_reserve ? count - count_units(kind)
+                          : std::max({count, block_batch_size_,
+                                      std::min(awaited_block_count_, kMaxBlockBatchSize)}),
           may_use_reserve, kept_count);
       if (result.value_or(0) > 0) {
         CO_TRY(co_await volume_.log.commit());
@@ -704,7 +709,8 @@ bool SpaceManager::is_low(UnitKind kind) {
 }
 
 bool SpaceManager::has_surplus() {
-  return blocks_.get_available_count() > block_batch_size_ * kMaxBatchesPerPool ||
+  return blocks_.get_available_count() >
+             (block_batch_size_ * kMaxBatchesPerPool) + awaited_block_count_ ||
          (blocks_.get_fragment_count() > kMaxFragmentCount && blocks_.get_available_count() > 0) ||
          blocks_.has_unusable_ranges() ||
          records_.get_count() > record_batch_size_ * kMaxBatchesPerPool;

@@ -197,6 +197,7 @@ class SpaceManager : private LockHooks {
   TimePoint full_hint_expiry_ = TimePoint::min();
   TimePoint ample_hint_expiry_ = TimePoint::min();
   TimePoint next_usage_check_ = TimePoint::min();  // Until then the volume is far from full.
+  uint64_t awaited_block_count_ = 0;               // By the operations that wait for a refill.
   size_t waiting_reservation_count_ = 0;           // Of operations that wait for their admission.
   uint64_t recall_count_ = 0;
   std::array<FailedRecall, 2> failed_recalls_{};  // By UnitKind: the last one for kGrowth.
