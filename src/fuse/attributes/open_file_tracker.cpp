@@ -323,6 +323,15 @@ void OpenFileTracker::correct_reply(Request& request, Reply& reply, KernelInodeI
     }
   }
   size_guard_.correct_reply(request, reply, reply_inode);
+  // cp and stdio size their buffers by the st_blksize of the new file, and each write takes a
+  // commit. With a readable descriptor, stdio would read that much after each seek.
+  if (fuse_attr* attributes = find_attributes(reply);
+      attributes != nullptr && attributes->size == 0) {
+    if (const OpenCounts counts = descriptors_.get_counts(reply_inode);
+        counts.total > 0 && counts.write_only == counts.total) {
+      attributes->blksize = Filesystem::kMaxTransferSize;
+    }
+  }
 }
 
 void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
