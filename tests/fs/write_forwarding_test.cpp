@@ -1,6 +1,7 @@
 // Writes of a contended file that go to the master of its lock.
 #include "dlm/lock_table.h"
 #include "filesystem_fixture.h"
+#include "fs/forwarding/forwarding_codec.h"
 #include "fs/volume.h"
 
 namespace rollfs {
@@ -91,6 +92,25 @@ TEST_P(WriteForwardingTest, ConcurrentAppendsShareCommitsAndMoveNoLock) {
   EXPECT_GT(count_forwarded_writes(), 1300);
   EXPECT_LT(probes_.get_count("fs.forwarded_batch"), 500);
   expect_each_record_once();
+}
+
+TEST_P(WriteForwardingTest, LargeWritesOfDisjointRangesShareCommits) {
+  constexpr size_t kRoundCount = 8;
+  open_shared_file(6);
+  std::string expected;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    for (const size_t index : senders_) {
+      const std::string data = generate_data(kMaxForwardedSize >> (round % 3), expected.size());
+      calls_.emplace_back(get_node(index),
+                          get_node(index).get_mount().write(id_, expected.size(),
+                                                            as_bytes(std::string_view(data)), {}));
+      expected += data;
+    }
+    finish_appends();
+  }
+  EXPECT_GE(count_forwarded_writes(), (kRoundCount - 2) * senders_.size());
+  EXPECT_LT(probes_.get_count("fs.forwarded_batch"), count_forwarded_writes() * 2 / 3);
+  EXPECT_TRUE(has_content(get_node(server_).read_file("/log"), expected));
 }
 
 TEST_P(WriteForwardingTest, ForwardsWritesAtAnOffsetAndClearsPrivileges) {

@@ -89,6 +89,33 @@ TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
   EXPECT_FALSE(defers_commits(0, "file"));
 }
 
+TEST_F(SettingsTest, DirectoryAttributeOverridesTheDurabilityOfTheMount) {
+  ASSERT_TRUE(start_cluster(1));
+  create_directories(get_path(0, "databases"));
+  ASSERT_EQ(set_xattr(get_path(0, "databases"), "user.rollfs.durability", "write"), 0);
+  EXPECT_TRUE(has_failed_with(run_on_mount(0, "tune -o durability=never"), "write or close"));
+  ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o durability=close")));
+  EXPECT_EQ(get_status(0).at("durability"), "close");
+  EXPECT_TRUE(defers_commits(0, "first"));
+  EXPECT_FALSE(defers_commits(0, "databases/file"));
+  ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o durability=write")));
+  EXPECT_FALSE(defers_commits(0, "second"));
+}
+
+TEST_F(SettingsTest, OnlyANewWriteOnlyFileHasALargeBlockSize) {
+  ASSERT_TRUE(start_cluster(1));
+  const auto get_block_size = [&](const std::string& name, int flags) {
+    struct stat attributes{};
+    EXPECT_ERRNO(0, ::fstat(open_file(get_path(0, name), flags).get(), &attributes));
+    return attributes.st_blksize;
+  };
+  EXPECT_EQ(get_block_size("copy", O_WRONLY | O_CREAT), kMiB);
+  EXPECT_EQ(get_block_size("linked", O_RDWR | O_CREAT), 64 * kKiB);
+  write_file(get_path(0, "copy"), "data");
+  EXPECT_EQ(get_block_size("copy", O_RDONLY), 64 * kKiB);
+  EXPECT_EQ(get_block_size("copy", O_WRONLY | O_TRUNC), kMiB);
+}
+
 TEST_F(SettingsTest, WritebackDirectoryIsAcceptedAndDefersNothing) {
   ASSERT_TRUE(start_cluster(2));
   create_directories(get_path(0, "frames/shot/layer"));

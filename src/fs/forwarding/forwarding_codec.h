@@ -11,10 +11,13 @@
 #include "base/units.h"
 #include "dlm/lock_types.h"
 #include "fs/open_files/open_file_codec.h"
+#include "rpc/protocol_version.h"
 
 namespace rollfs {
 
-inline constexpr size_t kMaxForwardedSize = 64 * kKiB;
+inline constexpr size_t kMaxForwardedSize = 512 * kKiB;
+// Without it, that limit is 64 KiB.
+inline constexpr ProtocolFeature kLargeForwardingFeature{kProtocol13};
 inline constexpr size_t kMaxForwardedReadSize = 256 * kKiB;
 
 // Random, so it is unique across nodes, incarnations and live upgrades.

@@ -26,6 +26,11 @@ bool has_exclusive_lock(const Volume& volume, InodeId id) {
       make_lock_name(LockType::kInode, id.number), LockMode::kExclusive));
 }
 
+bool fits_request(const Volume& volume, ByteSpan data) {
+  return data.size() <=
+         (volume.has_feature(kLargeForwardingFeature) ? kMaxForwardedSize : 64 * kKiB);
+}
+
 }  // namespace
 
 WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& transport,
@@ -53,7 +58,7 @@ Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
       (!has_exclusive_lock(volume_, id) || server_.is_serving(id))) {
     return make_error(kErrorNotAtEnd);
   }
-  if (data.empty() || data.size() > kMaxForwardedSize || options.is_store ||
+  if (data.empty() || !fits_request(volume_, data) || options.is_store ||
       options.end_check != EndCheck::kNone) {
     return files_.write(id, offset, data, options);
   }
@@ -139,7 +144,7 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   if (!open_guard) {
     request.receipt_file.reset();
   }
-  if (find_server(request.file) != server) {
+  if (find_server(request.file) != server || !fits_request(volume_, request.data)) {
     co_return WriteOutcome::kStale;
   }
   if (co_await IsCancelled()) {

@@ -13,8 +13,6 @@ constexpr Duration kTimeoutPerAppender = 75us;
 constexpr size_t kMaxQueuedSize = 64 * kMiB;
 // Each incarnation of a sender leaves about one.
 constexpr size_t kMaxUnacknowledgedCount = 65'536;
-// Consecutive appends are merged into one write of at most Filesystem::kMaxTransferSize.
-constexpr size_t kMaxRunSize = Filesystem::kMaxTransferSize - kMaxForwardedSize;
 
 }  // namespace
 
@@ -341,7 +339,8 @@ Task<size_t> WriteServer::stage_batch(Inode& inode, Batch& batch) {
     const WriteRequest& first = batch[begin].request;
     size_t end = begin + 1;
     for (size_t size = first.data.size();
-         end < batch.size() && size <= kMaxRunSize && first.is_append &&
+         end < batch.size() &&
+         size + batch[end].request.data.size() <= Filesystem::kMaxTransferSize && first.is_append &&
          batch[end].request.is_append &&
          batch[end].request.clears_privileges == first.clears_privileges;
          ++end) {
