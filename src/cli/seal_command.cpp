@@ -86,6 +86,20 @@ class TreeSealer {
     return arguments_.marks_directories || arguments_.unmarks_directories;
   }
 
+  // Returns the cause of a refusal, or null.
+  [[nodiscard]] const char* check_argument(const FTSENT& entry) const {
+    if (entry.fts_info == FTS_D && !arguments_.is_recursive && !changes_directories()) {
+      return "it is a directory; use --recursive or --on-close";
+    }
+    if (entry.fts_info == FTS_D || entry.fts_info == FTS_DP) {
+      return nullptr;
+    }
+    if (changes_directories()) {
+      return "--on-close and --no-on-close need a directory";
+    }
+    return entry.fts_info == FTS_F ? nullptr : "it is not a regular file";
+  }
+
   const FTSENT* find_next_entry() {
     while (FTSENT* const entry = ::fts_read(walk_)) {
       const bool is_directory = entry->fts_info == FTS_D;
@@ -95,17 +109,10 @@ class TreeSealer {
       }
       if (entry->fts_info == FTS_DNR || entry->fts_info == FTS_ERR || entry->fts_info == FTS_NS) {
         add_failure(entry->fts_path, std::generic_category().message(entry->fts_errno));
-      } else if (is_directory && changes_directories()) {
-        return entry;
-      } else if (is_directory && !arguments_.is_recursive) {
-        add_failure(entry->fts_path, "it is a directory; use --recursive or --on-close");
-      } else if (is_directory || entry->fts_info == FTS_DP) {
-        continue;
-      } else if (is_argument && changes_directories()) {
-        add_failure(entry->fts_path, "--on-close and --no-on-close need a directory");
-      } else if (is_argument && entry->fts_info != FTS_F) {
-        add_failure(entry->fts_path, "it is not a regular file");
-      } else if (entry->fts_info == FTS_F && !arguments_.unmarks_directories) {
+      } else if (const char* const cause = is_argument ? check_argument(*entry) : nullptr) {
+        add_failure(entry->fts_path, cause);
+      } else if (is_directory ? changes_directories()
+                              : entry->fts_info == FTS_F && !arguments_.unmarks_directories) {
         return entry;
       }
     }

@@ -100,6 +100,29 @@ TEST_F(SealedFileTest, ReplacesTheSizeAndThePagesFromBeforeTheSeal) {
   }
 }
 
+TEST_F(SealedFileTest, FencedWriterChangesNothing) {
+  ASSERT_TRUE(start_cluster(2));
+  write_file(get_path(0, "file"), data_);
+  FileDescriptor writer = open_file(get_path(1, "file"), O_RDWR | O_CLOEXEC);
+  // The child processes of the fixture would wait to close the descriptor.
+  const pid_t daemon_id = get_status(1).at("pid");
+  ASSERT_SYSCALL(::kill(daemon_id, SIGSTOP));
+  EXPECT_EQ(seal_path(get_path(0, "file")), 0);
+  ASSERT_SYSCALL(::kill(daemon_id, SIGCONT));
+
+  EXPECT_ERRNO(EPERM, ::pwrite(writer.get(), "x", 1, 0));
+  EXPECT_ERRNO(EPERM, ::ftruncate(writer.get(), 1));
+  EXPECT_ERRNO(EPERM, ::fallocate(writer.get(), 0, 0, kMiB));
+  off_t source_offset = 100;
+  EXPECT_LT(::copy_file_range(writer.get(), &source_offset, writer.get(), nullptr, 10, 0), 0);
+  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, writer.get(), 0);
+  EXPECT_ERRNO(EFAULT, ::access(static_cast<const char*>(page), F_OK));
+  ASSERT_SYSCALL(::munmap(page, 1));
+  EXPECT_TRUE(is_same_data(read_file(get_path(1, "file")), data_));
+  writer = {};
+  expect_cached_reads(open_file(get_path(1, "file"), O_RDONLY));
+}
+
 // An inflated size would add the zeros of the last page to the result.
 TEST_F(SealedFileTest, StaysExactThroughAnUpgradeACrashAndALapseOfTheLease) {
   ASSERT_TRUE(start_cluster(2));

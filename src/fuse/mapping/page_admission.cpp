@@ -278,6 +278,10 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     }
     const uint64_t version = file.version;
     CO_TRY(co_await filesystem_->pin_file(id));
+    if (CO_TRY(co_await filesystem_->is_immutable(id))) {
+      co_return make_error(EIO,
+                           "a descriptor from before the rejoin could store to the sealed file");
+    }
     if (filesystem_->has_abandoned_transaction(id)) {
       CO_TRY(co_await recover_shared_memory(file));
       continue;

@@ -124,10 +124,16 @@ class SealClient : public HistoryClient {
     return {};
   }
 
-  // The file can have been sealed while this node was fenced.
+  // The file can have been sealed while this node was fenced. Its descriptor is then as dead as
+  // that of a freed file, and the error needs the same explanation by a fault.
   Result<> write_file(uint64_t value) {
     HeldFile& held = writer_.value();
-    return write_value(held.file, held.object, value, 0, kFileSize);
+    const ByteSpan data = encode_value(held.object, value, kFileSize);
+    return record_call(
+        {.action = HistoryAction::kWrite, .object = held.object, .value = value}, [&] {
+          const Result<> result = held.file.write_at(0, data);
+          return !result && result.error().code == EPERM ? make_error(ESTALE) : result;
+        });
   }
 
   Result<> publish_file(uint64_t name, uint64_t object) {
