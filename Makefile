@@ -28,7 +28,7 @@ test: build-all
 	@scripts/check-fuse.sh
 	@scripts/install-packages.sh test
 	$(CTEST) --label-exclude '^scenario$$'
-	$(CTEST) --label-regex '^scenario$$'
+	$(CTEST) --label-regex '^scenario$$' --parallel $$(($(JOBS) * 5 / 4))
 
 # The tests that need neither FUSE nor privileges.
 test-simulated: build-all

@@ -49,6 +49,12 @@ add_release(1.2.1)
 add_scenarios(regressions)
 add_scenarios(limits)
 add_scenarios(known_issues --expect-failure)
+# These take minutes, so they start first.
+set(long_scenarios flagged_append_duplicated directory_rename_estale repeated_replay_loss
+    sqlite_unlock_without_fsync sqlite_unlock_after_daemon_crash sqlite_unlock_loses_commit
+    full_volume_unlink_enospc shrink_leaves_old_size large_append_duplicated)
+list(TRANSFORM long_scenarios PREPEND regressions.)
+set_tests_properties(${long_scenarios} PROPERTIES COST 1000)
 
 add_test_program(mount rollfs_cluster rollfs_fuse)
 target_compile_definitions(mount_test PRIVATE ROLLFS_EXECUTABLE="$<TARGET_FILE:rollfs>")

@@ -20,11 +20,14 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
+// The connections of other tests take ports of 127.0.0.1, but not of this address.
+constexpr const char* kMemberHost = "127.0.0.2";
+
 FileDescriptor listen_on_loopback(uint16_t port) {
   FileDescriptor listener(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
   ::setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{AF_INET, htons(port), {::inet_addr(kMemberHost)}};
   EXPECT_ERRNO(
       0, ::bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)));
   EXPECT_ERRNO(0, ::listen(listener.get(), SOMAXCONN));
@@ -154,15 +157,16 @@ TEST_F(BackupTest, SnapshotUnderTheMainJobHasEverySynchronizedFile) {
 }
 
 TEST_F(BackupTest, SnapshotConnectsToNoMember) {
-  ASSERT_TRUE(start_cluster(2));
+  ASSERT_TRUE(start_cluster(2, fmt::format("-o listen={}:0", kMemberHost)));
   write_file(get_path(1, "file"), "data");
   const nlohmann::json members = get_status(1 - find_coordinator(2)).at("members");
   copy_disk(/*keeps_reservations=*/true);
   stop_and_check_cluster();
   std::vector<FileDescriptor> listeners;
   for (const nlohmann::json& member : members) {
-    listeners.push_back(
-        listen_on_loopback(parse_address(member.at("address").get<std::string>())->port));
+    const std::string address = member.at("address");
+    ASSERT_THAT(address, HasSubstr(kMemberHost));
+    listeners.push_back(listen_on_loopback(parse_address(address)->port));
   }
   ASSERT_EQ(listeners.size(), 2);
 

@@ -430,10 +430,19 @@ TEST_F(LiveUpgradeTest, DeathOfSuspendedDaemonLosesNothing) {
   ASSERT_TRUE(start_cluster(2));
   WriteLoad load(get_path(0), 1);
   ASSERT_TRUE(load.wait_for_progress());
+  const uint64_t epoch = get_status(1).at("view_epoch");
   EXPECT_TRUE(
       has_failed_with(run_upgrade(get_path(0), create_fake_successor("restore kill_daemon")),
                       "ended during the upgrade"));
-  ASSERT_TRUE(wait_for_members(1, 1));
+  // One view can evict the dead daemon and admit its replacement.
+  const auto is_recovered = [&] {
+    const nlohmann::json status = get_status(1);
+    return status.at("state") == "serving" && status.at("recoveries").empty() &&
+           std::ranges::count_if(status.at("members"), [&](const nlohmann::json& member) {
+             return member.at("incarnation").get<uint64_t>() <= epoch;
+           }) == 1;
+  };
+  ASSERT_TRUE(wait_until(is_recovered, kRecoveryTimeout));
   std::ignore = load.stop();  // It fails if a change was in flight.
   load.verify_durable_files(get_path(1));
   load.verify_durable_files(get_path(0));
