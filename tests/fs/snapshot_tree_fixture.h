@@ -45,6 +45,7 @@ class SnapshotTreeFixture : public DamagedVolumeTest {
 
   // Makes random changes of every kind on random nodes.
   void change_tree(size_t change_count);
+  Result<> apply_random_change(SimulatedNode& node);
   void create_files(const std::string& directory, size_t file_count, const std::string& data = "");
 
   std::unique_ptr<BlockDevice> open_disk();
@@ -54,7 +55,6 @@ class SnapshotTreeFixture : public DamagedVolumeTest {
   std::map<std::string, TreeImage> images_;  // By the name of the snapshot.
 
  private:
-  Result<> apply_random_change(SimulatedNode& node);
   std::string generate_path();
 };
 

@@ -2,10 +2,12 @@
 // checksum protects, or gets its checksum corrected.
 #include "base/checksum.h"
 #include "format/acl.h"
+#include "format/dead_list.h"
 #include "format/format_fixture.h"
 #include "format/heartbeat.h"
 #include "format/pending_names.h"
 #include "format/quota.h"
+#include "format/record_copy.h"
 #include "format/snapshot_table.h"
 #include "format/system_files.h"
 #include "format/view_codec.h"
@@ -124,10 +126,38 @@ class MetadataTargets : FormatSamples {
         make_round_trip_target<SnapshotTable>({{7, {1, 2, 3}, {{6, "name", {4, 5}, true}}}},
                                               decode_snapshot_table, encode_snapshot_table),
         make_round_trip_target<ScrubState>({scrub_state_}, decode_scrub_state, encode_scrub_state),
+        make_payload_target(
+            MetadataType::kSystemBlock,
+            DeadListPage{{}, {{SlotEntryKind::kRetainedBlocks, 0x2000, 1, {1, 2}}}},
+            decode_dead_list_page,
+            [](const DeadListPage& page) { return encode_dead_list_page(page).payload; }),
+        make_payload_target(
+            MetadataType::kSystemBlock, DeadListIndex{1, {{2, {{0x2000, 1}, 3, 4}}}},
+            [](const Metadata& file, const Superblock& layout) {
+              return decode_dead_list_index(file.payload, layout);
+            },
+            encode_dead_list_index),
+        make_copy_target(MetadataType::kInode, encode_inode(make_full_inode().fields, {})),
+        make_copy_target(MetadataType::kDirectoryBucket, encode_bucket({.history = {1, 2}})),
     });
   }
 
  private:
+  static FuzzTarget make_copy_target(MetadataType type, const Bytes& payload) {
+    const auto decode_copy = [copy_type = make_record_copy(1, {type, 0, payload}).type](
+                                 ByteSpan input) -> Result<Metadata> {
+      const Metadata head{MetadataType::kFreeRecord, 0, encode_free_record({kMaxEpoch, 2})};
+      std::optional<Metadata> record =
+          open_record_copy(1, head, {copy_type, 0, concatenate_bytes(input)});
+      if (!record) {
+        return make_error(ESTALE);
+      }
+      return make_record_copy(1, std::move(*record));
+    };
+    return make_round_trip_target<Metadata>({make_record_copy(1, {type, 0, payload})}, decode_copy,
+                                            [](const Metadata& copy) { return copy.payload; });
+  }
+
   [[nodiscard]] InodeRecord make_full_inode() const {
     InodeRecord inode{{.mode = S_IFREG, .has_format_2 = true, .last_parent = 1}};
     for (uint64_t key = 0; key < get_inode_root_capacity(superblock_); ++key) {

@@ -271,7 +271,11 @@ Task<Result<>> DirectoryTimes::publish_time_under_lock(InodeId id, Timestamp tim
     CO_TRY(co_await lock_for_reading(directory));
     CO_TRY(co_await lock_record_unless_reached(directory, time));
   }
-  CO_TRY(co_await directories_.get_space().wait_for_record_change());
+  // The change has returned, so its time may use the last records for copies.
+  SpaceManager& space = directories_.get_space();
+  CO_TRY(co_await (volume_.snapshots.epochs.empty()
+                       ? space.wait_for_record_change()
+                       : space.wait_for_admission(SpacePriority::kReclaim)));
   if (directory.times_guard) {
     update_record(directory, time);
   } else if (!index.is_shared) {

@@ -391,8 +391,16 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
         co_await extend_to_blocks(inode, offset + data.size() - tail_size, data.last(tail_size)));
     copy_bytes(last_block.get_span(), blocks.get_mutable_span().last(kBlockSize).begin());
   }
-  CO_TRY(co_await put_blocks(inode, offset / kBlockSize, std::move(blocks), SpacePriority::kGrowth,
-                             overwrite));
+  const uint64_t first_block = offset / kBlockSize;
+  Result<> result =
+      co_await put_blocks(inode, first_block, blocks, SpacePriority::kGrowth, overwrite);
+  // A store has been executed already, and its block can have been retained since reserve_range().
+  if (!result && result.error().code == ENOSPC && options.is_store &&
+      !volume_.snapshots.epochs.empty()) {
+    count_probe("fs.retained_store_used_reserve");
+    result = co_await put_blocks(inode, first_block, blocks, SpacePriority::kReclaim);
+  }
+  CO_TRY(result);
   record_write(inode, offset + data.size(), options);
   if (owners) {
     inode.modify_fields().owners = *owners;
