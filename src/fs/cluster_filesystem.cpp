@@ -315,6 +315,19 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return directories_.get_entries_stable_time(directory);
   }
 
+  Duration estimate_entries_age(InodeId directory) override {
+    return directories_.estimate_entries_age(directory);
+  }
+
+  Task<bool> load_listed_files(InodeId directory, uint64_t last_cookie) override {
+    return prefetcher_.load_listed_files(directory.number, last_cookie);
+  }
+
+  std::optional<Attributes> try_reference_file(RecordNumber number) override {
+    budget_.record_operation();
+    return resolver_.try_reference_file(number);
+  }
+
   Task<Result<>> add_reference(InodeId id) override {
     if (is_snapshot_inode(id)) {
       co_return co_await snapshot_namespace_.check_existence(id);
@@ -443,6 +456,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
         id, [=, this] { return attributes_.set_attributes(id, changes); });
   }
 
+  [[nodiscard]] bool has_format_2() const override { return volume_.has_format_2(); }
   [[nodiscard]] bool has_acls() const override { return volume_.superblock.may_have_acls(); }
 
   Task<Result<Xattrs>> read_xattrs(InodeId id) override {

@@ -339,6 +339,15 @@ class Filesystem {
   // Returns a time since which the entries of `directory` are unchanged. No other node changes
   // them before KernelCache::revoke_entries(). Returns nothing if one may.
   virtual std::optional<TimePoint> get_entries_stable_time(InodeId /*directory*/) { return {}; }
+  // Returns how long ago they last changed, by the clock of any node. Only a hint.
+  virtual Duration estimate_entries_age(InodeId /*directory*/) { return {}; }
+  // Follows read_directory(). Returns true, after it has loaded the files up to `last_cookie`, if
+  // the program is likely to read their attributes.
+  virtual Task<bool> load_listed_files(InodeId /*directory*/, uint64_t /*last_cookie*/) {
+    return false;
+  }
+  // Adds a reference to the non-directory that a current entry names, unless that needs a wait.
+  virtual std::optional<Attributes> try_reference_file(RecordNumber /*number*/) { return {}; }
   // Adds a reference without a name, after a rejoin. Fails with ESTALE if the file was freed.
   virtual Task<Result<>> add_reference(InodeId id) = 0;
   // Follows the last add_reference() of a rejoin. Drops the cached data of the other files.
@@ -388,6 +397,7 @@ class Filesystem {
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
 
+  [[nodiscard]] virtual bool has_format_2() const { return true; }
   // True if the volume stores POSIX ACLs or is about to, which the caller must then enforce.
   [[nodiscard]] virtual bool has_acls() const = 0;
   virtual Task<Result<Xattrs>> read_xattrs(InodeId id) = 0;

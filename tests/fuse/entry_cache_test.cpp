@@ -61,21 +61,15 @@ TEST(EntryCachePolicyTest, CachesAListedSubdirectoryOnlyIfItIsTraversed) {
       EntryCachePolicy::may_cache_subdirectory(parent, /*is_traversed=*/false, kStart + 1s));
 }
 
-TEST(EntryCachePolicyTest, CachesOnlyFrequentLookupsInAStableDirectory) {
-  const auto is_cached = [](Duration interval, TimePoint stable_since, DirectoryUsage parent = {}) {
-    bool result = false;
-    for (int index = 0; index < 500; ++index) {
-      const TimePoint time = kStart + index * interval;
-      result |= EntryCachePolicy::choose_lookup_duration(parent, time, stable_since) > 0s;
-    }
-    return result;
-  };
-  EXPECT_TRUE(is_cached(1ms, kStart - 10s));
-  EXPECT_FALSE(is_cached(10ms, kStart - 10s));
-  EXPECT_FALSE(is_cached(1ms, kStart - 9s));
-  EXPECT_FALSE(is_cached(1ms, kStart - 19s, {.revocation_count = 1}));
-  EXPECT_TRUE(is_cached(10ms, kStart - 60s));
-  EXPECT_FALSE(is_cached(10ms, kStart - 110s, {.revocation_count = 1}));
+TEST(EntryCachePolicyTest, EachRevocationDoublesTheMinimumAgeOfTheEntries) {
+  DirectoryUsage parent;
+  EXPECT_TRUE(EntryCachePolicy::may_cache_lookups(parent, 10s));
+  EXPECT_FALSE(EntryCachePolicy::may_cache_lookups(parent, 9s));
+  EXPECT_TRUE(EntryCachePolicy::may_cache_listing(parent, 100ms));
+  EXPECT_FALSE(EntryCachePolicy::may_cache_listing(parent, 0s));
+  EntryCachePolicy::record_lookup_revocation(parent);
+  EXPECT_FALSE(EntryCachePolicy::may_cache_lookups(parent, 19s));
+  EXPECT_FALSE(EntryCachePolicy::may_cache_listing(parent, 100ms));
 }
 
 class EntryCacheTest : public MountedSession {

@@ -36,6 +36,10 @@ Task<Result<Entry>> MemoryFilesystem::lookup(InodeId parent, std::string_view na
   co_return make_entry(files_.at(found->second));
 }
 
+std::optional<Attributes> MemoryFilesystem::try_reference_file(RecordNumber number) {
+  return make_entry(files_.lower_bound({number})->second).attributes;
+}
+
 Task<Result<>> MemoryFilesystem::add_reference(InodeId id) {
   co_await begin_call("add_reference");
   if (!files_.contains(id)) {

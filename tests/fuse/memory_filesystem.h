@@ -28,6 +28,10 @@ class MemoryFilesystem final : public Filesystem {
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
     return files_.at(directory).stable_since;
   }
+  Task<bool> load_listed_files(InodeId /*directory*/, uint64_t /*last_cookie*/) override {
+    return true;
+  }
+  std::optional<Attributes> try_reference_file(RecordNumber number) override;
   Task<Result<>> add_reference(InodeId id) override;
   Task<Result<ReclaimBlocker>> block_reclaim(InodeId id) override {
     CO_TRY(co_await add_reference(id));

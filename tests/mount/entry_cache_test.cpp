@@ -50,5 +50,19 @@ TEST_F(CachedEntryTest, StableDirectoryShowsRemoteCreateAndUnlink) {
   EXPECT_EQ(read_file(get_path(1, "absent")), "data");
 }
 
+TEST_F(CachedEntryTest, AbsentNameExpiresAtACrashOfTheDaemonAndAtALiveUpgrade) {
+  ASSERT_SYSCALL(::mkdir(get_path(0, "directory").c_str(), 0777));
+  std::this_thread::sleep_for(10s);  // The directory must be unchanged for this long.
+  for (const size_t node_index : {1, 2}) {
+    ASSERT_EQ(get_open_error(get_path(node_index, "directory/file"), O_PATH), ENOENT);
+  }
+  ASSERT_TRUE(has_succeeded(run_rollfs(
+      fmt::format("upgrade node '{}' --binary '{}'", get_path(2).string(), ROLLFS_EXECUTABLE))));
+  ASSERT_TRUE(apply_node_action(1, "crash"));
+  write_file(get_path(0, "directory/file"), "data");
+  EXPECT_EQ(read_file(get_path(2, "directory/file")), "data");
+  EXPECT_EQ(read_file(get_path(1, "directory/file")), "data");
+}
+
 }  // namespace
 }  // namespace rollfs

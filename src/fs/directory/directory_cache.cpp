@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "format/record_copy.h"
 #include "fs/snapshot/snapshot_id.h"
+#include "fs/policy/elapsed_time.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -81,6 +82,11 @@ std::optional<TimePoint> DirectoryCache::get_entries_stable_time(InodeId id) con
     return std::nullopt;
   }
   return directory->stable_since;
+}
+
+Duration DirectoryCache::estimate_entries_age(InodeId id) const {
+  const std::shared_ptr<Directory> directory = find(id.number);
+  return directory ? get_elapsed_time(directory->fields_.change_time, volume_.get_timestamp()) : 0s;
 }
 
 Task<Result<LockedDirectory>> DirectoryCache::lock(InodeId id, LockMode mode,

@@ -96,6 +96,7 @@ class DirectoryCache : private LockHooks {
   [[nodiscard]] size_t get_count() const { return directories_.size(); }
   // As in Filesystem.
   [[nodiscard]] std::optional<TimePoint> get_entries_stable_time(InodeId id) const;
+  [[nodiscard]] Duration estimate_entries_age(InodeId id) const;
 
   // Returns the range of hash keys that contains `key`, with the record of its bucket.
   static Task<Result<Extent>> find_bucket(const LockedDirectory& directory, uint64_t key);

@@ -29,12 +29,15 @@ void ListingBuilder::add_dot_entries(RecordNumber directory, RecordNumber parent
 
 bool ListingBuilder::add_entries(const std::vector<BucketEntry>& entries) {
   for (const BucketEntry& entry : entries) {
-    if (const uint64_t cookie = to_cookie(entry.hash); accepts_cookie(cookie)) {
-      entries_.push_back({entry.name, entry.inode.number, entry.file_type, cookie});
+    const uint64_t cookie = to_cookie(entry.hash);
+    if (accepts_cookie(cookie) || (cookie > cookie_ && inodes_.size() < lookahead_count_)) {
       inodes_.push_back({entry.inode, S_ISDIR(entry.file_type), cookie});
     }
+    if (accepts_cookie(cookie)) {
+      entries_.push_back({entry.name, entry.inode.number, entry.file_type, cookie});
+    }
   }
-  return entries_.size() < max_count_;
+  return entries_.size() < max_count_ || inodes_.size() < lookahead_count_;
 }
 
 }  // namespace rollfs

@@ -202,6 +202,26 @@ NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
   return found;
 }
 
+std::optional<Attributes> NameResolver::try_reference_file(RecordNumber number) {
+  const std::shared_ptr<Inode> inode = inodes_.find(number);
+  if (!inode || inode->is_directory() || inode->has_pending_commit() ||
+      inode->get_fields().link_count == 0) {
+    return std::nullopt;
+  }
+  const LockName open_lock = make_lock_name(LockType::kOpen, number);
+  LockGuard open_guard = volume_.locks.acquire_if_cached(open_lock, LockMode::kProtectedRead);
+  if (!open_guard) {
+    open_guard = volume_.locks.get_ranges().acquire_if_implied(open_lock);
+  }
+  const LockGuard inode_guard = volume_.locks.acquire_if_cached(
+      make_lock_name(LockType::kInode, number), LockMode::kProtectedRead);
+  if (!open_guard || !inode_guard) {
+    return std::nullopt;
+  }
+  references_.insert(inode->get_id(), std::move(open_guard)).pass_to_caller();
+  return AttributeOperations::make_attributes(*inode, nullptr);
+}
+
 // A listing may omit the names that are added after its start.
 Task<Result<LockedDirectory>> NameResolver::lock_for_listing(InodeId id, uint64_t cookie) {
   NameExclusion exclusion(pending_names_);
@@ -227,7 +247,7 @@ Task<Result<>> NameResolver::lock_all_entries(InodeId id) {
 Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId id, uint64_t cookie,
                                                                        size_t max_count) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, cookie));
-  ListingBuilder listing(cookie, max_count);
+  ListingBuilder listing(cookie, max_count, prefetcher_.get_lookahead_count(id.number));
   if (cookie < ListingBuilder::kDotDotCookie) {
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
     listing.add_dot_entries(id.number, fields.parent.number);

@@ -33,6 +33,8 @@ class NameResolver {
   Task<Result<Entry>> resolve_locked_entry(LockedEntry locked);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
+  // As in Filesystem.
+  std::optional<Attributes> try_reference_file(RecordNumber number);
   // Briefly takes each lock of the entries of `id` in PR, for which their writers commit.
   Task<Result<>> lock_all_entries(InodeId id);
   // For the start of a listing, first moves the pending names of all nodes to their buckets.

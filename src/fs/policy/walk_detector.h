@@ -21,6 +21,7 @@ class WalkDetector {
   void record_descent() { ++descent_count_; }
   // `is_next_entry`: the file follows the previous one in its listing.
   void record_file_lookup(bool is_next_entry, TimePoint now);
+  void record_supplied_files(int64_t count) { file_count_ += count; }
   // These two concern the file of the last lookup.
   void record_read();
   void record_unlink();

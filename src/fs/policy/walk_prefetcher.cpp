@@ -77,13 +77,56 @@ void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
   if (Listing* listing = use_listing(directory);
       listing != nullptr && listing->entries.size() < kMaxEntryCount && !entries.empty()) {
     // The kernel asks again for the entries that did not fit its buffer.
-    const uint64_t last_cookie = std::exchange(listing->last_cookie, entries.back().cookie);
+    const uint64_t last_cookie = std::exchange(listing->last_cookie, std::max(listing->last_cookie, entries.back().cookie));
     listing->entries.insert(
         listing->entries.end(),
         std::ranges::upper_bound(entries, last_cookie, {}, &ListedInode::cookie), entries.end());
     request_entries(*listing);
   }
   evict_listings();
+}
+
+size_t WalkPrefetcher::get_lookahead_count(RecordNumber directory) {
+  const Listing* listing = use_listing(directory);
+  return listing != nullptr && listing->walk->get_kind() == WalkKind::kAttributes ? kMaxWindow / 2
+                                                                                  : 0;
+}
+
+Task<bool> WalkPrefetcher::load_listed_files(RecordNumber directory, uint64_t last_cookie) {
+  Listing* listing = use_listing(directory);
+  if (listing == nullptr ||
+      !apply_hint(volume_, listing->walk->get_kind() == WalkKind::kAttributes)) {
+    co_return false;
+  }
+  // A lost node that holds the lock of one file must not stall the listing.
+  const TimePoint deadline = volume_.get_loop().get_time() + (2 * kRangeTimeout);
+  for (const RecordNumber number : supply_files(*listing, last_cookie)) {
+    while (loading_files_.contains(number) && co_await file_loaded_.wait_until(deadline)) {
+    }
+  }
+  co_return true;
+}
+
+std::vector<RecordNumber> WalkPrefetcher::supply_files(Listing& listing, uint64_t last_cookie) {
+  std::vector<RecordNumber> loading_files;
+  const uint64_t first_cookie = std::exchange(listing.last_supplied_cookie, last_cookie);
+  auto entry = std::ranges::upper_bound(listing.entries, first_cookie, {}, &ListedInode::cookie);
+  for (; entry != listing.entries.end() && entry->cookie <= last_cookie; ++entry) {
+    if (!entry->is_directory) {
+      start_load(*entry, WalkKind::kAttributes, /*window=*/0);
+      loading_files.push_back(entry->id.number);
+      listing.supplied_files.insert(entry->id.number);
+    }
+  }
+  for (auto count = entry - listing.entries.begin(); count > 2 * kMaxWindow; --count) {
+    listing.supplied_files.erase(listing.entries.front().id.number);
+    listing.entries.pop_front();
+    listing.requested_count -= std::min<size_t>(listing.requested_count, 1);
+  }
+  listing.walk->record_supplied_files(std::ssize(loading_files));
+  listing.credit = std::min(listing.credit + std::ssize(loading_files), listing.window);
+  request_entries(listing);
+  return loading_files;
 }
 
 void WalkPrefetcher::evict_listings() {
@@ -115,6 +158,9 @@ void WalkPrefetcher::record_lookup(RecordNumber directory, ListedInode entry) {
 }
 
 void WalkPrefetcher::record_read(InodeId id) {
+  if (!listings_.empty() && listings_.front().supplied_files.erase(id.number) > 0) {
+    record_lookup(listings_.front().directory, {id});
+  }
   if (!listings_.empty() && listings_.front().last_id == id) {
     listings_.front().walk->record_read();
   }
@@ -122,7 +168,12 @@ void WalkPrefetcher::record_read(InodeId id) {
 
 void WalkPrefetcher::record_unlink(RecordNumber directory) {
   if (!listings_.empty() && listings_.front().directory == directory) {
-    listings_.front().walk->record_unlink();
+    Listing& listing = listings_.front();
+    if (!listing.entries.empty() &&
+        listing.supplied_files.erase(listing.entries.front().id.number) > 0) {
+      record_lookup(directory, listing.entries.front());
+    }
+    listing.walk->record_unlink();
   }
 }
 
@@ -154,7 +205,8 @@ void WalkPrefetcher::request_entries(Listing& listing) {
 
 void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window) {
   if (entry.is_directory || kind > WalkKind::kAttributes ||
-      (kind == WalkKind::kAttributes && !inodes_.contains(entry.id.number))) {
+      (kind == WalkKind::kAttributes && !inodes_.contains(entry.id.number) &&
+ loading_files_.insert(entry.id.number).second)) {
     tasks_.spawn(load_entry(entry, kind, window));
   }
 }
@@ -175,6 +227,9 @@ Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t wind
   // The entry may have been removed. Any other failure recurs in the call, which reports it.
   std::ignore = co_await (entry.is_directory ? load_directory(entry.id, kind, window)
                                              : load_file(entry.id, kind));
+  if (loading_files_.erase(number) > 0) {
+    file_loaded_.notify_all();
+  }
 }
 
 Task<Result<>> WalkPrefetcher::load_file(InodeId id, WalkKind kind) {

@@ -2,6 +2,7 @@
 // visits them, such as `ls -l`, `du`, `tar -c` or `rm -r`.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <list>
 
@@ -33,6 +34,10 @@ class WalkPrefetcher {
   // `entries` are the next ones that a listing of `directory` returned.
   void record_listing(RecordNumber directory, bool is_first_part,
                       const std::vector<ListedInode>& entries);
+  // Returns how many entries record_listing() should get, even if the program has asked for fewer.
+  size_t get_lookahead_count(RecordNumber directory);
+  // As in Filesystem. The program then makes no lookup of those files, which count as *supplied*.
+  Task<bool> load_listed_files(RecordNumber directory, uint64_t last_cookie);
   void record_lookup(RecordNumber directory, ListedInode entry);
   void record_read(InodeId id);
   void record_unlink(RecordNumber directory);
@@ -45,6 +50,8 @@ class WalkPrefetcher {
     size_t depth = 0;                 // Below the first directory of `walk`.
     std::deque<ListedInode> entries;  // From the first one that the program has not visited.
     uint64_t last_cookie = 0;
+    uint64_t last_supplied_cookie = 0;
+    boost::unordered_flat_set<RecordNumber> supplied_files;  // Until their first read.
     InodeId last_id;             // Of the last lookup.
     size_t requested_count = 0;  // At the front of `entries`.
     WalkKind requested_kind = WalkKind::kNone;
@@ -56,6 +63,8 @@ class WalkPrefetcher {
   Listing* use_listing(RecordNumber directory);
   void erase_listings(const std::function<bool(const Listing&)>& is_erased);
   void evict_listings();
+  // Returns the files up to `last_cookie` that are being loaded.
+  std::vector<RecordNumber> supply_files(Listing& listing, uint64_t last_cookie);
   void request_entries(Listing& listing);
   // `window` is the weight to load within a directory.
   void start_load(ListedInode entry, WalkKind kind, int64_t window);
@@ -75,6 +84,8 @@ class WalkPrefetcher {
   SnapshotCache& snapshots_;
   std::list<Listing> listings_;  // The most recently used is at the front.
   boost::unordered_flat_map<RecordNumber, std::list<Listing>::iterator> listings_by_directory_;
+  boost::unordered_flat_set<RecordNumber> loading_files_;  // For WalkKind::kAttributes.
+  WaitQueue file_loaded_;
   TaskScope tasks_;
 };
 

@@ -74,6 +74,11 @@ void AttributeTracker::record_locked_ownership(const Permissions& stored) {
   has_locked_ownership_ = permissions_.has_same_ownership(stored);
 }
 
+bool AttributeTracker::has_stored_attributes(const fuse_attr& attributes) const {
+  return has_stored_attributes() && has_stored_permissions(attributes) &&
+         attribute_hash_ == hash_attributes(attributes);
+}
+
 bool AttributeTracker::has_new_permissions(const fuse_attr& attributes) const {
   return permissions_ != extract_permissions(attributes);
 }

@@ -76,6 +76,8 @@ class AttributeTracker {
   [[nodiscard]] bool has_stored_ownership() const {
     return !permission_change_ || !changes_ownership_;
   }
+  // True if it has stored `attributes`.
+  [[nodiscard]] bool has_stored_attributes(const fuse_attr& attributes) const;
   // True if it has stored the mode, owner and group of `attributes`.
   [[nodiscard]] bool has_stored_permissions(const fuse_attr& attributes) const {
     return has_stored_permissions() && !has_new_permissions(attributes);

@@ -13,14 +13,10 @@ constexpr Duration kMaxUnlinkDelay = 750ms;
 constexpr int kUnlinkDelayDecayDivisor = 64;
 constexpr Duration kNewFileSuspension = 60s;
 
-// Lookups are cached only in a directory that has this many within the window.
-constexpr uint32_t kMinLookupCount = 128;
-constexpr Duration kLookupWindow = 1s;
-// The directory must also be unchanged for this long, which each revocation doubles.
-constexpr Duration kMinStableDuration = 10s;
+// The directory must be unchanged for this long. Each revocation doubles both.
+constexpr Duration kMinLookupAge = 10s;
+constexpr Duration kMinListingAge = 100ms;
 constexpr uint32_t kMaxDoublingCount = 8;
-// After this multiple of that time, a revocation is so unlikely that every lookup is cached.
-constexpr int kLongStableFactor = 6;
 
 constexpr Duration kSubdirectorySuspension = 500ms;
 constexpr Duration kListingDuration = 1s;
@@ -50,20 +46,12 @@ void EntryCachePolicy::record_new_file_revocation(TimePoint now) {
   new_file_suspension_end_ = now + kNewFileSuspension;
 }
 
-Duration EntryCachePolicy::choose_lookup_duration(DirectoryUsage& parent, TimePoint start_time,
-                                                  TimePoint stable_since) {
-  const Duration min_duration = kMinStableDuration * (1U << parent.revocation_count);
-  if (start_time - stable_since < min_duration) {
-    return 0s;
-  }
-  if (start_time - stable_since >= kLongStableFactor * min_duration) {
-    return Duration::max();
-  }
-  if (start_time - parent.window_start > kLookupWindow) {
-    parent.window_start = start_time;
-    parent.lookup_count = 0;
-  }
-  return ++parent.lookup_count >= kMinLookupCount ? Duration::max() : 0s;
+bool EntryCachePolicy::may_cache_lookups(const DirectoryUsage& parent, Duration age) {
+  return age >= kMinLookupAge * (1U << parent.revocation_count);
+}
+
+bool EntryCachePolicy::may_cache_listing(const DirectoryUsage& parent, Duration age) {
+  return age >= kMinListingAge * (1U << parent.revocation_count);
 }
 
 void EntryCachePolicy::record_lookup_revocation(DirectoryUsage& parent) {

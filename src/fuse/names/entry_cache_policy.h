@@ -10,9 +10,7 @@ namespace rollfs {
 // What EntryCachePolicy remembers of one directory.
 struct DirectoryUsage {
   uint32_t scratch_credit = 0;  // The number of further files that are taken for scratch files.
-  uint32_t lookup_count = 0;    // Since `window_start`.
   uint32_t revocation_count = 0;
-  TimePoint window_start;
   Duration unlink_delay{0};  // Estimates how long the unlink of a scratch file is queued.
   TimePoint subdirectory_suspension_end;
   TimePoint listing_end;  // Until then, lookups probably examine the names of a listing.
@@ -35,10 +33,11 @@ class EntryCachePolicy {
   // Call when another node needs a file whose name is still cached.
   void record_new_file_revocation(TimePoint now);
 
-  // Returns how long the kernel may cache the result of a LOOKUP in `parent` that started at
-  // `start_time`. `stable_since` is from Filesystem::get_entries_stable_time().
-  static Duration choose_lookup_duration(DirectoryUsage& parent, TimePoint start_time,
-                                         TimePoint stable_since);
+  // True if the kernel may cache the names of files and absent names in `parent`, whose entries
+  // have been unchanged for `age`.
+  static bool may_cache_lookups(const DirectoryUsage& parent, Duration age);
+  // The same for the files of a listing that the program is about to examine.
+  static bool may_cache_listing(const DirectoryUsage& parent, Duration age);
   // Call when another node needs a directory in which such results are still cached.
   static void record_lookup_revocation(DirectoryUsage& parent);
 

@@ -298,7 +298,7 @@ void InodeTable::publish_state(RecoveryMemory& memory) {
   }
 }
 
-void InodeTable::recover_state(RecoveryMemory& memory) {
+std::map<RecoveryRecord::NameSlot, Name> InodeTable::recover_state(RecoveryMemory& memory) {
   clear_elements();
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < memory.inode_limit; ++inode) {
     RecordedInode& recorded = memory.inodes.at(inode);
@@ -326,12 +326,15 @@ void InodeTable::recover_state(RecoveryMemory& memory) {
   export_inodes(node_ids_);
   // The name of a new inode precedes the inode in the record.
   std::vector<RecoveryRecord::NameSlot> unused_slots;
+  std::map<RecoveryRecord::NameSlot, Name> absent_names;
   record_.adopt_memory(memory, [&](RecoveryRecord::NameSlot slot, KernelInodeId inode,
                                    KernelInodeId parent, std::string_view text) {
     const bool is_known =
         std::max(inode, parent) < inodes_.size() && inodes_[inode].lookup_count > 0;
     if (NameEntry* entry = is_known ? insert_name({parent, text}, inode) : nullptr) {
       entry->slot = slot;
+    } else if (inode == 0 && parent < inodes_.size()) {
+      absent_names[slot] = {parent, std::string(text)};
     } else {
       unused_slots.push_back(slot);
     }
@@ -339,6 +342,7 @@ void InodeTable::recover_state(RecoveryMemory& memory) {
   for (const RecoveryRecord::NameSlot slot : unused_slots) {
     record_.erase_name(slot);
   }
+  return absent_names;
 }
 
 }  // namespace rollfs

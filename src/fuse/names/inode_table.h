@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -137,8 +138,9 @@ class InodeTable {
   void publish_inode(KernelInodeId inode);
   // Replaces the content of `memory` with that of the table, apart from the descriptor counts.
   void publish_state(RecoveryMemory& memory);
-  // Fills a new table from the `memory` of a daemon that has crashed.
-  void recover_state(RecoveryMemory& memory);
+  // Fills a new table from the `memory` of a daemon that has crashed. Returns the names of
+  // AbsentNames by their slots, which stay in use.
+  std::map<RecoveryRecord::NameSlot, Name> recover_state(RecoveryMemory& memory);
 
   [[nodiscard]] KernelInodeId get_id_limit() const { return inodes_.size(); }
   [[nodiscard]] size_t get_inode_count() const { return inodes_by_id_.size(); }

@@ -30,6 +30,12 @@ bool reads_access_acl(const Request& request) {
              kAccessAclXattr;
 }
 
+// For the reply from which the kernel creates the inode.
+void begin_tracking(MetadataState& state, const fuse_attr& attributes) {
+  state.attributes = AttributeTracker(attributes);
+  state.pending_timeout_count = 0;
+}
+
 bool has_timeout(const TrackedReply& reply) {
   return reply.name_timeout > 0s || reply.attribute_timeout > 0s;
 }
@@ -38,13 +44,12 @@ bool has_timeout(const TrackedReply& reply) {
 
 KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
                                          WorkerThreads& workers, InodeTable& table,
-
                                          std::unique_ptr<PauseGuard> pause_guard)
     : loop_(loop),
       channel_(channel),
       table_(table),
       pause_guard_(std::move(pause_guard)),
-      replies_(loop, workers,
+      replies_(loop, channel, workers,
                [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
       names_(loop, channel, workers, table, replies_,
              [this](KernelInodeId inode) { invalidate_attributes(inode); }),
@@ -88,12 +93,48 @@ Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
              : 0s;
 }
 
-Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
-                                                     std::optional<TimePoint> stable_since) {
+Duration KernelMetadataCache::choose_lookup_duration(KernelInodeId parent, Duration age) {
   DirectoryUsage& usage = get_usage(parent);
   usage.has_lookups = true;
-  return stable_since ? EntryCachePolicy::choose_lookup_duration(usage, start_time, *stable_since)
-                      : 0s;
+  return EntryCachePolicy::may_cache_lookups(usage, age) ? Duration::max() : 0s;
+}
+
+bool KernelMetadataCache::may_cache_listing(const Request& request, Duration age) {
+  return !is_restricted_ && request.header.pid != 0 && are_threads_visible(request.header.uid) &&
+         EntryCachePolicy::may_cache_listing(get_usage(request.header.nodeid), age);
+}
+
+void KernelMetadataCache::send_listing(const Request& request, const Reply& reply,
+                                       std::span<const ListingEntry> entries,
+                                       TimePoint lease_expiry) {
+  const Duration timeout = compute_max_timeout(lease_expiry);
+  const auto files = std::make_shared<std::vector<ListedFile>>();
+  std::vector<uint32_t*> timeout_fields;
+  for (const auto& [inode, encoding, may_cache_attributes] : entries) {
+    if (table_.get_inode(inode).lookup_count == 1) {
+      begin_tracking(get_state(inode), encoding->entry_out.attr);
+    }
+    ListedFile& file = files->emplace_back(ListedFile{
+        inode, {&encoding->dirent.name[0], encoding->dirent.namelen}, may_cache_attributes});
+    timeout_fields.push_back(&encoding->entry_out.entry_valid_nsec);
+    if (may_cache_attributes) {
+      file.invalidation_count = begin_attribute_timeout(inode, timeout);
+      timeout_fields.push_back(&encoding->entry_out.attr_valid_nsec);
+    }
+  }
+  for (uint32_t* field : timeout_fields) {
+    *field = static_cast<uint32_t>(timeout.count());
+  }
+  pause_guard_->begin_send(timeout_fields);
+  channel_.send_reply(request.header.unique, {}, reply.data);
+  pause_guard_->end_send();
+  replies_.add_reply({.thread_id = request.header.pid,
+                      .name = {request.header.nodeid},
+                      .name_timeout = timeout,
+                      .name_backing = NameBacking::kParent,
+                      .attribute_timeout = timeout,
+                      .opcode = request.header.opcode,
+                      .listed_files = files});
 }
 
 void KernelMetadataCache::send_reply(const Request& request, Reply& reply, KernelInodeId inode,
@@ -126,8 +167,7 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
   MetadataState& state = known_inode.metadata;
   if (const fuse_entry_out* entry = find_entry(reply);
       entry != nullptr && entry->nodeid != 0 && known_inode.lookup_count == 1) {
-    state.attributes = AttributeTracker(entry->attr);
-    state.pending_timeout_count = 0;
+    begin_tracking(state, entry->attr);
     return;
   }
   if (attributes != nullptr) {
@@ -168,6 +208,27 @@ void KernelMetadataCache::discard_attributes(KernelInodeId inode) {
   get_state(inode).attributes.record_discarded_reply();
 }
 
+Duration KernelMetadataCache::compute_max_timeout(TimePoint lease_expiry) {
+  latest_timeout_start_ = pause_guard_->get_send_deadline() + kLeaseMargin;
+  return std::clamp(lease_expiry - latest_timeout_start_, Duration(0), kMaxCacheTimeout);
+}
+
+uint32_t KernelMetadataCache::begin_attribute_timeout(KernelInodeId inode, Duration timeout) {
+  cache_expiry_ = std::max(cache_expiry_, latest_timeout_start_ + timeout);
+  KernelInode& state = table_.get_inode(inode);
+  state.has_cached_attributes = true;
+  ++state.metadata.pending_timeout_count;
+  return state.metadata.invalidation_count;
+}
+
+void KernelMetadataCache::record_attribute_timeout(KernelInodeId inode, uint32_t invalidation_count,
+                                                   Duration timeout) {
+  if (MetadataState& state = get_state(inode); invalidation_count == state.invalidation_count) {
+    state.pending_timeout_count -= std::min(state.pending_timeout_count, 1U);
+    state.attribute_expiry = get_kernel_expiry(loop_.get_time(), timeout);
+  }
+}
+
 // Sets the timeouts in `reply` and `tracked`, and starts the PauseGuard.
 void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
                                           TimePoint lease_expiry, TrackedReply& tracked) {
@@ -177,16 +238,11 @@ void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
                            (tracked.opcode != FUSE_LOOKUP && tracked.opcode != FUSE_CREATE))) {
     return;
   }
-  const TimePoint latest_start = pause_guard_->get_send_deadline() + kLeaseMargin;
-  const Duration max_timeout =
-      std::clamp(lease_expiry - latest_start, Duration(0), kMaxCacheTimeout);
+  const Duration max_timeout = compute_max_timeout(lease_expiry);
   tracked.attribute_timeout = std::min(reply.max_attribute_duration, max_timeout);
-  KernelInode& inode = table_.get_inode(tracked.inode);
+  const KernelInode& inode = table_.get_inode(tracked.inode);
   if (tracked.attribute_timeout > 0s) {
-    cache_expiry_ = std::max(cache_expiry_, latest_start + tracked.attribute_timeout);
-    inode.has_cached_attributes = true;
-    ++inode.metadata.pending_timeout_count;
-    tracked.invalidation_count = inode.metadata.invalidation_count;
+    tracked.invalidation_count = begin_attribute_timeout(tracked.inode, tracked.attribute_timeout);
   }
   const auto attribute_timeout = static_cast<uint32_t>(tracked.attribute_timeout.count());
   if (entry == nullptr) {
@@ -205,8 +261,13 @@ void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
     if (tracked.opcode == FUSE_LOOKUP && !inode.is_directory) {
       tracked.name_backing = NameBacking::kParent;
     }
+    tracked.send_time = loop_.get_time();
+    if (tracked.inode == 0 && names_.try_add_absent_name(tracked.name)) {
+      tracked.name_timeout = kAbsentNameTimeout;
+    }
   }
-  entry->entry_valid_nsec = static_cast<uint32_t>(tracked.name_timeout.count());
+  entry->entry_valid = tracked.name_timeout / 1s;
+  entry->entry_valid_nsec = static_cast<uint32_t>((tracked.name_timeout % 1s).count());
   entry->attr_valid_nsec = attribute_timeout;
   pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
 }
@@ -220,12 +281,17 @@ void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
       state.attributes.record_forced_reply(reply.number);
     }
   }
-  if (reply.attribute_timeout > 0s && reply.invalidation_count == state.invalidation_count) {
-    state.pending_timeout_count -= std::min(state.pending_timeout_count, 1U);
-    state.attribute_expiry = get_kernel_expiry(now, reply.attribute_timeout);
+  if (reply.attribute_timeout > 0s && reply.inode != 0) {
+    record_attribute_timeout(reply.inode, reply.invalidation_count, reply.attribute_timeout);
+  }
+  for (const ListedFile& file : reply.get_listed_files()) {
+    if (file.has_attribute_timeout && file.inode != 0) {
+      record_attribute_timeout(file.inode, file.invalidation_count, reply.attribute_timeout);
+    }
   }
   if (has_timeout(reply)) {
-    const Duration timeout = std::max(reply.name_timeout, reply.attribute_timeout);
+    // See AbsentNames for the rest of a longer one.
+    const Duration timeout = std::clamp(reply.name_timeout, reply.attribute_timeout, kMaxCacheTimeout);
     cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
   }
   if (reply.name_timeout > 0s) {
@@ -274,6 +340,26 @@ void KernelMetadataCache::invalidate_changed_attributes(const Request& request) 
   }
 }
 
+// The kernel keeps the timeout of an absent name whose creation has failed.
+void KernelMetadataCache::revoke_changed_names(const Request& request) {
+  switch (request.header.opcode) {
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
+      names_.revoke_names_now(request.get_argument<fuse_rename_in>().newdir, NameBacking::kParent);
+      [[fallthrough]];
+    case FUSE_CREATE:
+    case FUSE_MKNOD:
+    case FUSE_MKDIR:
+    case FUSE_SYMLINK:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+      names_.revoke_names_now(request.header.nodeid, NameBacking::kParent);
+      break;
+    default:
+      break;
+  }
+}
+
 bool KernelMetadataCache::invalidate_attributes(KernelInodeId inode) {
   KernelInode& state = table_.get_inode(inode);
   if (state.has_cached_attributes && channel_.invalidate_attributes(inode)) {
@@ -288,6 +374,7 @@ std::vector<TrackedReply> KernelMetadataCache::list_entry_replies(KernelInodeId 
   std::erase_if(replies, [&](const TrackedReply& reply) {
     return reply.inode != inode || reply.attribute_timeout == 0s || reply.opcode == FUSE_GETATTR;
   });
+  std::ranges::move(replies_.list_listings(inode), std::back_inserter(replies));
   return replies;
 }
 
@@ -317,6 +404,14 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
       if (!channel_.is_connected()) {
         // An aborted connection accepts no invalidation, but the kernel still uses its cache.
         co_await sleep_until(get_cache_expiry());
+      }
+      co_return;
+    } else if (std::ranges::all_of(replies,
+                                   std::bind_front(&ReplyTracker::has_thread_run, &replies_))) {
+      // A listing can wait for a LOOKUP that waits for this lock. No path reaches the file instead.
+      count_probe("fuse.listing_overtaken");
+      for (const TrackedReply& listing : replies) {
+        names_.revoke_names_now(listing.name.parent, NameBacking::kParent);
       }
       co_return;
     }
@@ -379,6 +474,7 @@ Task<> KernelMetadataCache::restrict_caching() {
   std::vector<TrackedReply> replies = replies_.list_replies();
   std::erase_if(replies, [](const TrackedReply& reply) { return reply.opcode == FUSE_GETATTR; });
   co_await replies_.wait_until_processed(std::move(replies));
+  co_await names_.revoke_absent_names();
   co_await sleep_until(names_.get_latest_expiry());
 }
 

@@ -9,6 +9,12 @@
 
 namespace rollfs {
 
+struct ListingEntry {
+  KernelInodeId inode = 0;
+  fuse_direntplus* encoding = nullptr;  // Within the reply.
+  bool may_cache_attributes = false;
+};
+
 // Keeps its state per inode in KernelInode::metadata.
 class KernelMetadataCache {
  public:
@@ -25,8 +31,10 @@ class KernelMetadataCache {
   void record_listing(KernelInodeId directory);
   bool may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory);
   Duration choose_new_file_duration(KernelInodeId parent);
-  Duration choose_lookup_duration(KernelInodeId parent, TimePoint start_time,
-                                  std::optional<TimePoint> stable_since);
+  // `age` is the result of Operations::get_entries_age().
+  Duration choose_lookup_duration(KernelInodeId parent, Duration age);
+  // For a READDIRPLUS.
+  bool may_cache_listing(const Request& request, Duration age);
 
   // Call for each request that arrives.
   void observe_request(const Request& request) { replies_.observe_request(request); }
@@ -49,6 +57,11 @@ class KernelMetadataCache {
   // `lease_expiry`.
   void send_reply(const Request& request, Reply& reply, KernelInodeId inode,
                   TimePoint lease_expiry);
+  // The same for a READDIRPLUS. `entries` are those of `reply` that have an inode.
+  void send_listing(const Request& request, const Reply& reply,
+                    std::span<const ListingEntry> entries, TimePoint lease_expiry);
+  // Call before an error is sent for `request`, whose change may still take effect.
+  void revoke_changed_names(const Request& request);
 
   // Call when the kernel has forgotten `inode`.
   void erase_inode(KernelInodeId inode);
@@ -83,6 +96,10 @@ class KernelMetadataCache {
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
   void discard_attributes(KernelInodeId inode);
   void defer_storing(const Request& request, const Reply& reply, KernelInodeId inode);
+  Duration compute_max_timeout(TimePoint lease_expiry);
+  // Returns the invalidation count for record_attribute_timeout(), which follows the processing.
+  uint32_t begin_attribute_timeout(KernelInodeId inode, Duration timeout);
+  void record_attribute_timeout(KernelInodeId inode, uint32_t invalidation_count, Duration timeout);
   void choose_timeouts(const Request& request, Reply& reply, TimePoint lease_expiry,
                        TrackedReply& tracked);
   void record_processed_reply(TrackedReply reply);
@@ -99,6 +116,7 @@ class KernelMetadataCache {
   NameRevoker names_;
   NamePins pins_;
   bool is_restricted_ = false;
+  TimePoint latest_timeout_start_;  // Of the reply that is being sent.
   TimePoint cache_expiry_;  // Does not cover the replies in `replies_`.
   TaskScope late_revocations_;
 };

@@ -9,6 +9,8 @@ namespace rollfs {
 
 // Below 1 s, so that a timeout is the one nanosecond field that PauseGuard can zero.
 inline constexpr Duration kMaxCacheTimeout = 1s - 1ns;
+// See AbsentNames. Also bounds the stall of a blocked directory whose names cannot be expired.
+inline constexpr Duration kAbsentNameTimeout = 10s;
 
 // Returns when a `timeout` has ended that the kernel started by `start_time`. The kernel counts in
 // clock ticks of up to 10 ms, rounds up, and includes the last tick.

@@ -1,5 +1,7 @@
 #include "fuse/names/name_revoker.h"
 
+#include <unistd.h>
+
 #include <map>
 
 #include "base/probe.h"
@@ -17,6 +19,18 @@ constexpr Duration kDeadlockPollInterval = 1ms;
 // An absent name is removed if its caller has not run by this time. Any other can be a mountpoint.
 constexpr Duration kIdleNameRemovalDelay = 100ms;
 constexpr Duration kRemovalPollInterval = 10ms;
+// Covers the sweep of ReplyTracker. A name whose reply takes longer is added again.
+constexpr Duration kExpectedProcessingDelay = 1s;
+
+TimePoint get_absent_name_expiry(TimePoint now) {
+  return get_kernel_expiry(now + kExpectedProcessingDelay, kAbsentNameTimeout);
+}
+
+void erase_slots(RecoveryRecord& record, const std::vector<RecoveryRecord::NameSlot>& slots) {
+  for (const RecoveryRecord::NameSlot slot : slots) {
+    record.erase_name(slot);
+  }
+}
 
 void erase_expired_lookups(DirectoryState& directory, TimePoint now) {
   while (!directory.cached_lookups.empty() && directory.cached_lookups.front().expiry <= now) {
@@ -39,8 +53,40 @@ NameRevoker::NameRevoker(EventLoop& loop, FuseChannel channel, WorkerThreads& wo
       can_expire_(is_kernel_at_least("6.2")),
       revocations_(loop) {}
 
+// Only its stack exempts the holder of the directory's lock from a block that waits for that lock.
+bool NameRevoker::try_add_absent_name(NameView name) {
+  static const bool can_read_stacks = !read_thread_file(::getpid(), "stack").empty();
+  const TimePoint now = loop_.get_time();
+  return can_expire_ && can_read_stacks &&
+         absent_names_.try_add_name(name, now, get_absent_name_expiry(now));
+}
+
+void NameRevoker::recover_absent_names(const std::map<RecoveryRecord::NameSlot, Name>& names) {
+  for (const auto& [slot, name] : names) {
+    absent_names_.add_element(name.parent,
+                              {name.text, slot, get_absent_name_expiry(loop_.get_time())});
+  }
+  for (const KernelInodeId directory : absent_names_.list_directories()) {
+    revoke_names_now(directory, NameBacking::kParent);
+  }
+}
+
+Task<> NameRevoker::revoke_absent_names() {
+  for (const KernelInodeId directory : absent_names_.list_directories()) {
+    start_revocations(directory, NameBacking::kParent);
+  }
+  return revocations_.join();
+}
+
 void NameRevoker::record_cached_name(TrackedReply reply) {
   const TimePoint now = loop_.get_time();
+  if (reply.name_timeout == kAbsentNameTimeout) {
+    if (now > reply.send_time + kExpectedProcessingDelay && !try_add_absent_name(reply.name)) {
+      absent_names_.add_element(reply.name.parent,
+                                {.name = reply.name.text, .expiry = get_absent_name_expiry(now)});
+    }
+    return;
+  }
   const TimePoint expiry = get_kernel_expiry(now, reply.name_timeout);
   latest_expiry_ = std::max(latest_expiry_, expiry);
   if (reply.name_backing == NameBacking::kInode) {
@@ -49,7 +95,9 @@ void NameRevoker::record_cached_name(TrackedReply reply) {
   } else {
     DirectoryState& directory = get_directory_state(table_.get_inode(reply.name.parent));
     erase_expired_lookups(directory, now);
-    directory.cached_lookups.push_back({std::move(reply.name.text), expiry});
+    reply.visit_names([&](const std::string& name) {
+      directory.cached_lookups.push_back({name, expiry});
+    });
     directory.last_lookup_expiry = expiry;
   }
 }
@@ -130,6 +178,9 @@ bool NameRevoker::has_cached_names(KernelInodeId inode, NameBacking backing) {
   if (backing == NameBacking::kInode) {
     return state.name_expiry > loop_.get_time();
   }
+  if (absent_names_.has_names(inode, loop_.get_time())) {
+    return true;
+  }
   if (!state.metadata.directory) {
     return false;
   }
@@ -162,12 +213,16 @@ Task<> NameRevoker::revoke_names(KernelInodeId inode, NameBacking backing,
   }
 }
 
+void NameRevoker::revoke_names_now(KernelInodeId inode, NameBacking backing) {
+  for (const KernelInodeId parent : start_revocations(inode, backing)) {
+    block_directory(parent);
+  }
+}
+
 void NameRevoker::revoke_all_names() {
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     for (const NameBacking backing : {NameBacking::kInode, NameBacking::kParent}) {
-      for (const KernelInodeId parent : start_revocations(inode, backing)) {
-        block_directory(parent);
-      }
+      revoke_names_now(inode, backing);
     }
   }
 }
@@ -217,6 +272,10 @@ std::vector<KernelInodeId> NameRevoker::start_revocations(KernelInodeId inode,
     for (auto& [name, expiry] : std::exchange(get_directory_state(state).cached_lookups, {})) {
       add_name(inode, std::move(name), expiry);
     }
+    for (auto& [name, slot, expiry] : absent_names_.take_names(inode)) {
+      add_name(inode, std::move(name), expiry);
+      revocations[inode].absent_name_slots.push_back(slot);
+    }
   }
   std::vector<KernelInodeId> parents;
   for (auto& [parent, revocation] : revocations) {
@@ -224,6 +283,8 @@ std::vector<KernelInodeId> NameRevoker::start_revocations(KernelInodeId inode,
     if (table_.get_inode(parent).is_directory) {
       start_revocation(parent, std::move(revocation));
       parents.push_back(parent);
+    } else {
+      erase_slots(table_.get_record(), revocation.absent_name_slots);
     }
   }
   return parents;
@@ -259,10 +320,14 @@ Task<> NameRevoker::expire_names(KernelInodeId parent, Revocation revocation) {
   co_await replies_.wait_until_processed(revocation.replies, start_time + kIdleNameRemovalDelay);
   for (const TrackedReply& reply : revocation.replies) {
     co_await wait_for_caller(reply, start_time);
-    revocation.names.push_back(reply.name.text);
+    reply.visit_names([&](const std::string& name) { revocation.names.push_back(name); });
+    for (const ListedFile& file : reply.get_listed_files()) {
+      invalidate_attributes_(file.inode);  // See KernelMetadataCache::revoke_attributes().
+    }
     revocation.expiry =
         std::max(revocation.expiry, get_kernel_expiry(loop_.get_time(), reply.name_timeout));
   }
+  bool is_expired = false;
   if (can_expire_) {
     const std::shared_ptr<WorkerThreads::Job> job =
         workers_.start_job([channel = channel_, parent, names = std::move(revocation.names)] {
@@ -270,18 +335,19 @@ Task<> NameRevoker::expire_names(KernelInodeId parent, Revocation revocation) {
             channel.expire_name(parent, name);
           }
         });
-    if (co_await job->wait_until(revocation.expiry)) {
-      co_return;
-    }
+    is_expired = co_await job->wait_until(revocation.expiry);
   }
-  count_probe("fuse.name_revoked_by_expiry");
-  co_await sleep_until(revocation.expiry);
+  if (!is_expired) {
+    count_probe("fuse.name_revoked_by_expiry");
+    co_await sleep_until(revocation.expiry);
+  }
+  erase_slots(table_.get_record(), revocation.absent_name_slots);
 }
 
 // Returns when `reply` is processed, or its dentry is removed. A missing dentry proves nothing:
 // some kernels search before they lock the parent, and miss one that the caller has yet to insert.
 Task<> NameRevoker::wait_for_caller(TrackedReply reply, TimePoint start_time) {
-  TimePoint deadline = reply.inode != 0 ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
+  TimePoint deadline = reply.inode != 0 || reply.listed_files ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
   const auto was_found = std::make_shared<bool>(false);
   std::shared_ptr<WorkerThreads::Job> removal;
   const std::vector replies = {reply};

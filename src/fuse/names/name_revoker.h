@@ -1,6 +1,7 @@
 // Ends the timeouts of cached names, without making another node wait for this kernel.
 #pragma once
 
+#include "fuse/names/absent_names.h"
 #include "fuse/names/directory_state.h"
 #include "fuse/names/reply_tracker.h"
 
@@ -25,6 +26,12 @@ class NameRevoker {
   void save_state(SnapshotWriter& writer) const { writer.write(can_expire_); }
   void restore_state(SnapshotReader& reader) { reader.read_into(can_expire_); }
 
+  // Call before the reply that reports `name` as absent. True if it may get kAbsentNameTimeout.
+  bool try_add_absent_name(NameView name);
+  // Revokes the result of InodeTable::recover_state().
+  void recover_absent_names(const std::map<RecoveryRecord::NameSlot, Name>& names);
+  // Returns when no name has kAbsentNameTimeout. No reply may give it meanwhile.
+  Task<> revoke_absent_names();
   // Call when the kernel has processed `reply`, which has a name timeout.
   void record_cached_name(TrackedReply reply);
   // Call before the reply to a rename, with which the kernel moves the timeout of a name of
@@ -46,9 +53,10 @@ class NameRevoker {
   // the local calls are known not to wait for the revoked lock, and get longer to finish.
   Task<> revoke_names(KernelInodeId inode, NameBacking backing,
                       std::function<bool()> may_deadlock = nullptr);
-  // Does that for every name, by blocking at once.
+  // These two block at once.
+  void revoke_names_now(KernelInodeId inode, NameBacking backing);
   void revoke_all_names();
-  // The name timeouts of the processed replies end by this time.
+  // The name timeouts of the processed replies, except kAbsentNameTimeout, end by this time.
   [[nodiscard]] TimePoint get_latest_expiry() const { return latest_expiry_; }
   void cancel_revocations() { revocations_.cancel_all(); }
 
@@ -62,6 +70,7 @@ class NameRevoker {
     std::vector<std::string> names;
     TimePoint expiry;                   // Of `names`.
     std::vector<TrackedReply> replies;  // Unprocessed, so their timeouts have no known end.
+    std::vector<RecoveryRecord::NameSlot> absent_name_slots;
   };
 
   [[nodiscard]] std::vector<TrackedReply> list_replies(KernelInodeId inode, NameBacking backing);
@@ -79,6 +88,7 @@ class NameRevoker {
   ReplyTracker& replies_;
   AttributeInvalidator invalidate_attributes_;
   bool can_expire_;
+  AbsentNames absent_names_{table_};
   TimePoint latest_expiry_;
   TimePoint outdated_lookup_expiry_ = TimePoint::min();
   std::map<Name, TimePoint> outdated_names_;

@@ -54,25 +54,24 @@ TimePoint PauseGuard::get_send_deadline() {
 }
 
 void PauseGuard::begin_send(uint32_t& timeout, uint32_t* second_timeout) {
-  guarded_timeouts_[0] = &timeout;
-  guarded_timeouts_[1] = second_timeout;
+  timeout_pair_ = {&timeout, second_timeout};
+  begin_send(std::span(timeout_pair_).first(second_timeout != nullptr ? 2 : 1));
+}
+
+void PauseGuard::begin_send(std::span<uint32_t* const> timeouts) {
+  guarded_timeouts_ = timeouts.data();
+  guarded_timeout_count_ = timeouts.size();
   if (has_expired_) {
     handle_expiry();
   }
 }
 
-void PauseGuard::end_send() {
-  for (std::atomic<uint32_t*>& timeout : guarded_timeouts_) {
-    timeout = nullptr;
-  }
-}
+void PauseGuard::end_send() { guarded_timeout_count_ = 0; }
 
 void PauseGuard::handle_expiry() {
   has_expired_ = true;
-  for (uint32_t* timeout : guarded_timeouts_) {
-    if (timeout != nullptr) {
-      std::atomic_ref(*timeout).store(0);
-    }
+  for (uint32_t* timeout : std::span(guarded_timeouts_.load(), guarded_timeout_count_.load())) {
+    std::atomic_ref(*timeout).store(0);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -34,6 +35,8 @@ class PauseGuard {
 
   // Between these calls, the timeouts become 0 once the last returned deadline has expired.
   void begin_send(uint32_t& timeout, uint32_t* second_timeout = nullptr);
+  // `timeouts` must stay valid until end_send().
+  void begin_send(std::span<uint32_t* const> timeouts);
   void end_send();
 
  private:
@@ -43,7 +46,9 @@ class PauseGuard {
   std::optional<timer_t> timer_;
   TimePoint deadline_;
   std::atomic<bool> has_expired_ = true;
-  std::array<std::atomic<uint32_t*>, 2> guarded_timeouts_{};
+  std::array<uint32_t*, 2> timeout_pair_{};
+  std::atomic<uint32_t* const*> guarded_timeouts_ = nullptr;
+  std::atomic<size_t> guarded_timeout_count_ = 0;
 };
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 #include "fuse/names/reply_tracker.h"
 
 #include "base/probe.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -8,6 +9,8 @@ namespace {
 constexpr Duration kSweepInterval = 250ms;
 constexpr Duration kMinInspectionInterval = 200us;
 constexpr Duration kMaxInspectionInterval = 20ms;
+// Ends the wait for a listing whose dentries have all been dropped without a FORGET.
+constexpr Duration kListingTimeout = 20s;
 
 // The kernel can hold such a request back until after a later one of the same thread.
 bool is_background_request(const Request& request) {
@@ -15,15 +18,26 @@ bool is_background_request(const Request& request) {
          request.header.opcode == FUSE_RELEASE || request.header.opcode == FUSE_RELEASEDIR;
 }
 
+// The kernel sends these for an entry that it cannot insert, and for a security module.
+bool can_occur_within_listing(const Request& request) {
+  return request.header.opcode == FUSE_FORGET || request.header.opcode == FUSE_GETXATTR;
+}
+
 }  // namespace
 
 void ReplyTracker::observe_request(const Request& request) {
+  if (const uint32_t opcode = request.header.opcode;
+      !listings_.empty() &&
+      (opcode == FUSE_UNLINK || opcode == FUSE_RENAME || opcode == FUSE_RENAME2)) {
+    finish_listings(request.header.nodeid);
+    finish_listings(opcode == FUSE_UNLINK ? 0 : request.get_argument<fuse_rename_in>().newdir);
+  }
   if (request.header.pid == 0 || is_background_request(request)) {
     return;
   }
   Thread& thread = threads_[request.header.pid];
   thread.preceding_event = std::exchange(thread.last_event, ++last_event_);
-  if (thread.reply) {
+  if (thread.reply && !(thread.reply->listed_files && can_occur_within_listing(request))) {
     handle_processed_(take_reply(thread));
   }
   if (sweeper_.get_task_count() == 0) {
@@ -41,6 +55,9 @@ void ReplyTracker::add_reply(TrackedReply reply) {
   reply.preceding_event = thread.preceding_event;
   ++reply_counts_[reply.inode];
   ++reply_counts_[reply.name.parent];
+  if (reply.listed_files) {
+    listings_.push_back(reply);
+  }
   thread.reply = std::move(reply);
   if (sweeper_.get_task_count() == 0) {
     sweeper_.spawn(sweep_threads());
@@ -51,6 +68,40 @@ void ReplyTracker::erase_inode(KernelInodeId inode) {
   for (const TrackedReply& reply : list_replies(inode)) {
     take_reply(threads_.at(reply.thread_id));
   }
+  for (const TrackedReply& listing : std::vector(listings_)) {
+    const std::span<ListedFile> files = listing.get_listed_files();
+    if (const auto file = std::ranges::find(files, inode, &ListedFile::inode);
+        file != files.end()) {
+      file->inode = 0;
+    }
+    if (files.back().inode == 0) {
+      handle_processed_(take_reply(threads_.at(listing.thread_id)));
+    }
+  }
+}
+
+// The sender of a request holds the lock of `directory` exclusively.
+void ReplyTracker::finish_listings(KernelInodeId directory) {
+  for (const TrackedReply& listing : std::vector(listings_)) {
+    if (listing.name.parent == directory) {
+      handle_processed_(take_reply(threads_.at(listing.thread_id)));
+    }
+  }
+}
+
+std::vector<TrackedReply> ReplyTracker::list_listings(KernelInodeId inode) const {
+  std::vector<TrackedReply> listings = listings_;
+  std::erase_if(listings, [&](const TrackedReply& listing) {
+    return std::ranges::none_of(listing.get_listed_files(), [&](const ListedFile& file) {
+      return inode != 0 && file.inode == inode && file.has_attribute_timeout;
+    });
+  });
+  return listings;
+}
+
+bool ReplyTracker::has_thread_run(const TrackedReply& listing) {
+  const Thread* thread = find_thread(listing);
+  return thread == nullptr || thread->has_run;
 }
 
 std::vector<TrackedReply> ReplyTracker::list_replies() const {
@@ -109,6 +160,10 @@ TrackedReply ReplyTracker::take_reply(Thread& thread) {
   TrackedReply reply = std::move(*thread.reply);
   thread.reply.reset();
   thread.progress = {};
+  thread.has_run = false;
+  if (reply.listed_files) {
+    listings_.erase(std::ranges::find(listings_, reply.number, &TrackedReply::number));
+  }
   for (const KernelInodeId inode : {reply.inode, reply.name.parent}) {
     if (--reply_counts_[inode] == 0) {
       reply_counts_.erase(inode);
@@ -139,8 +194,32 @@ Task<> ReplyTracker::inspect_threads(std::vector<TrackedReply> replies, TimePoin
 }
 
 void ReplyTracker::record_activity(Thread& thread, const ThreadActivity& activity) {
-  if (thread.progress.add_sample(activity)) {
+  if (!thread.reply || !thread.progress.add_sample(activity)) {
+    return;
+  }
+  if (!thread.reply->listed_files || activity.has_exited) {
     handle_processed_(take_reply(thread));
+  } else if (!std::exchange(thread.has_run, true)) {
+    lock_passes_.spawn(pass_directory_lock(*thread.reply));
+  }
+}
+
+// Some kernels take that lock only for a name that has a dentry.
+Task<> ReplyTracker::pass_directory_lock(TrackedReply listing) {
+  count_probe("fuse.directory_lock_passed");
+  const auto names = std::make_shared<std::vector<std::string>>();
+  listing.visit_names([&](const std::string& name) { names->push_back(name); });
+  const auto expire_any_name = [channel = channel_, directory = listing.name.parent, names] {
+    return std::ranges::any_of(
+        *names, [&](const std::string& name) { return channel.expire_name(directory, name); });
+  };
+  const TimePoint deadline = loop_.get_time() + kListingTimeout;
+  while (find_thread(listing) != nullptr && loop_.get_time() < deadline &&
+         channel_.is_connected() && !co_await call_on_worker(workers_, expire_any_name)) {
+    co_await sleep_for(loop_, kMaxInspectionInterval);
+  }
+  if (Thread* thread = find_thread(listing)) {
+    handle_processed_(take_reply(*thread));
   }
 }
 

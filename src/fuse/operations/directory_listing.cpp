@@ -11,6 +11,12 @@ namespace {
 constexpr uint64_t kLastDotCookie = 2;
 constexpr int kDroppedBitCount = 31;
 
+size_t get_dirent_offset(bool is_plus) { return is_plus ? offsetof(fuse_direntplus, dirent) : 0; }
+
+size_t get_entry_size(size_t name_length, bool is_plus) {
+  return get_dirent_offset(is_plus) + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name_length);
+}
+
 uint64_t narrow_cookie(uint64_t cookie) {
   return cookie <= kLastDotCookie
              ? cookie
@@ -40,15 +46,15 @@ void narrow_cookies(std::vector<DirectoryEntry>& entries, uint64_t start_cookie)
                 entries.end());
 }
 
-size_t get_excess_entry_count(size_t max_size) {
-  return (max_size / FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + 1)) + 1;
+size_t get_excess_entry_count(size_t max_size, bool is_plus) {
+  return (max_size / get_entry_size(1, is_plus)) + 1;
 }
 
-Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size) {
-  Buffer buffer = Buffer::copy_from({}, max_size);
+Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size, bool is_plus) {
+  Buffer buffer = Buffer::allocate(max_size);
   size_t size = 0;
   for (const DirectoryEntry& entry : entries) {
-    const size_t entry_size = FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + entry.name.size());
+    const size_t entry_size = get_entry_size(entry.name.size(), is_plus);
     if (entry_size > max_size - size) {
       break;
     }
@@ -56,12 +62,23 @@ Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size
                              .off = entry.next_cookie,
                              .namelen = static_cast<uint32_t>(entry.name.size()),
                              .type = IFTODT(entry.file_type)};
-    const MutableByteSpan output = buffer.get_mutable_span().subspan(size, entry_size);
+    MutableByteSpan output = buffer.get_mutable_span().subspan(size, entry_size);
+    std::memset(output.data(), 0, output.size());
+    output = output.subspan(get_dirent_offset(is_plus));
     std::memcpy(output.data(), &header, FUSE_NAME_OFFSET);
     copy_bytes(as_bytes(entry.name), output.subspan(FUSE_NAME_OFFSET).begin());
     size += entry_size;
   }
   return buffer.slice(0, size);
+}
+
+std::vector<fuse_direntplus*> list_encoded_entries(Buffer& encoding) {
+  std::vector<fuse_direntplus*> entries;
+  for (MutableByteSpan remaining = encoding.get_mutable_span(); !remaining.empty();) {
+    entries.push_back(reinterpret_cast<fuse_direntplus*>(remaining.data()));
+    remaining = remaining.subspan(get_entry_size(entries.back()->dirent.namelen, /*is_plus=*/true));
+  }
+  return entries;
 }
 
 }  // namespace rollfs

@@ -1,5 +1,7 @@
-// Encodes the reply to a READDIR.
+// Encodes the reply to a READDIR or a READDIRPLUS.
 #pragma once
+
+#include <linux/fuse.h>
 
 #include "fs/filesystem.h"
 
@@ -18,9 +20,11 @@ uint64_t widen_cookie(uint64_t narrow_cookie);
 void narrow_cookies(std::vector<DirectoryEntry>& entries, uint64_t start_cookie);
 
 // Returns a number of entries that cannot fit in `max_size` bytes.
-size_t get_excess_entry_count(size_t max_size);
+size_t get_excess_entry_count(size_t max_size, bool is_plus);
 
-// Encodes the longest prefix of `entries` that fits in `max_size` bytes.
-Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size);
+// Encodes the longest prefix of `entries` that fits in `max_size` bytes, without inodes.
+Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size, bool is_plus);
+// `encoding` is a result of that function with `is_plus`.
+std::vector<fuse_direntplus*> list_encoded_entries(Buffer& encoding);
 
 }  // namespace rollfs

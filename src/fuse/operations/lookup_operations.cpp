@@ -6,6 +6,13 @@
 
 namespace rollfs {
 
+Duration Operations::get_entries_age(InodeId directory, TimePoint start_time) {
+  const std::optional<TimePoint> stable_since = filesystem_.get_entries_stable_time(directory);
+  return stable_since && *stable_since < start_time
+             ? std::max(start_time - *stable_since, filesystem_.estimate_entries_age(directory))
+             : 0s;
+}
+
 Task<Result<Reply>> Operations::lookup(Request& request) {
   const std::string_view name = ArgumentReader(request.arguments).read_string();
   if (name == ".") {
@@ -108,7 +115,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     link_retries_.record_lookup(request.header.pid, parent, name, *id);
   }
   const Duration name_duration = metadata_cache_.choose_lookup_duration(
-      request.header.nodeid, start_time, filesystem_.get_entries_stable_time(parent));
+      request.header.nodeid, get_entries_age(parent, start_time));
   if (!entry) {
     get_lock_queue(request).record_acquisition(request.header.pid, start_time);
     resolved_names_.record_lookup(request.header.pid, full_name, 0);

@@ -3,9 +3,7 @@
 
 #include <cstdio>
 
-#include "fuse/caller/i386_calls.h"
 #include "fuse/caller/request_caller.h"
-#include "fuse/operations/directory_listing.h"
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
 
@@ -237,20 +235,6 @@ Task<Result<Reply>> Operations::rename(Request& request) {
     revoker.record_rename(request.header.pid, target_inode, target.parent, source);
   }
   co_return Reply{};
-}
-
-Task<Result<Reply>> Operations::read_directory(Request& request) {
-  const auto input = request.get_argument<fuse_read_in>();
-  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  const bool is_narrow = input.offset <= kMaxNarrowCookie && has_32_bit_words(request.header.pid);
-  std::vector<DirectoryEntry> entries = CO_TRY(
-      co_await filesystem_.read_directory(id, is_narrow ? widen_cookie(input.offset) : input.offset,
-                                          get_excess_entry_count(input.size)));
-  if (is_narrow) {
-    narrow_cookies(entries, input.offset);
-  }
-  metadata_cache_.record_listing(request.header.nodeid);
-  co_return Reply{.data = {encode_directory_entries(entries, input.size)}};
 }
 
 Task<Result<Reply>> Operations::create_entry(Request& request, std::string_view name,

@@ -47,6 +47,7 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
     case FUSE_LSEEK:
       return {.execute = &Operations::seek, .is_repeatable = true};
     case FUSE_READDIR:
+    case FUSE_READDIRPLUS:
       return {.execute = &Operations::access_file<&Operations::read_directory>,
               .is_repeatable = true};
     case FUSE_STATFS:

@@ -29,6 +29,9 @@ class Operations {
     bool is_repeatable = false;
   };
 
+  // True if the kernel has that size of the regular file, and no mapping can change the file.
+  using StoredSizeTest = std::function<bool(KernelInodeId, uint64_t size)>;
+
   Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache,
@@ -52,6 +55,9 @@ class Operations {
 
   // `execute` is null if `opcode` is not an operation of the filesystem.
   static Handler find_handler(uint32_t opcode);
+  // Gives the files in `reply`, which is to a READDIRPLUS and is sent next, their inodes.
+  std::vector<ListingEntry> add_listed_files(const Request& request, Reply& reply,
+                                             const StoredSizeTest& has_stored_size);
   // Drops the references that a successor would not know of, and the names that would mislead it.
   void prepare_handover() {
     retries_.end_all_retries();
@@ -90,7 +96,15 @@ class Operations {
   Task<Result<Entry>> link_replacement(const Request& request, LinkRetries::Source source,
                                        std::string_view name);
 
+  // listing_operations.cpp
+  Task<Result<Reply>> read_directory(Request& request);
+  bool can_list_file(NameView name, const Attributes& attributes,
+                     const StoredSizeTest& has_stored_size);
+
   // lookup_operations.cpp
+  // Returns how long the entries of `directory` have been unchanged. That is 0 if they may have
+  // changed since `start_time`, or may change without a revocation.
+  Duration get_entries_age(InodeId directory, TimePoint start_time);
   Task<Result<Reply>> lookup(Request& request);
   Task<Result<Reply>> lookup_for_job(Request& request, std::string_view name, WorkerJobKey job);
   // `checked_inode` has passed check_moved_inode().
@@ -157,7 +171,6 @@ class Operations {
   Task<Result<Reply>> create_symlink(Request& request);
   Task<Result<Reply>> remove_name(Request& request);
   Task<Result<Reply>> rename(Request& request);
-  Task<Result<Reply>> read_directory(Request& request);
   Task<Result<Reply>> create_entry(Request& request, std::string_view name, NewFile file);
   // Moves the reference that `entry` carries into the table. `name` is empty if it has none.
   Result<Reply> add_entry(Request& request, std::string_view name, const Entry& entry);
@@ -239,8 +252,7 @@ class Operations {
   std::function<bool()> is_frozen_;  // A new change would wait for the thaw of the volume.
   bool is_read_only_;
   bool has_acls_;  // The volume may have ACLs, and the kernel enforces them on this mount.
-  // A LOOKUP reply does not always make the kernel drop the ACLs that it has cached.
-  bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes() && !has_acls_;
+  bool caches_lookup_attributes_ = EntryCachePolicy::supports_lookup_attributes();
 };
 
 }  // namespace rollfs

@@ -73,6 +73,12 @@ void ResolvedNames::record_lookup(uint32_t thread_id, NameView name, KernelInode
   }
 }
 
+void ResolvedNames::record_listed_name(NameView name, KernelInodeId inode, bool is_only_link) {
+  table_.set_name(name, inode);
+  table_.get_inode(inode).metadata.only_name_hash = is_only_link ? hash_name(name) : 0;
+  share_name(name);
+}
+
 void ResolvedNames::share_name(NameView name) {
   const KernelInode& inode = table_.get_inode(table_.find_name(name));
   // The kernel cannot move the only dentry of a directory during a rename, however old that is.

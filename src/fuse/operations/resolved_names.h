@@ -69,6 +69,8 @@ class ResolvedNames {
   // Updates the table for a reply to `thread_id`. `inode` is 0 for an absent name.
   void record_lookup(uint32_t thread_id, NameView name, KernelInodeId inode,
                      bool is_only_link = false);
+  // The same for a name with a timeout in a listing. The table has no other inode for it.
+  void record_listed_name(NameView name, KernelInodeId inode, bool is_only_link);
   // Removes `name` from the table, although a running call may still hold its dentry.
   void displace_name(NameView name);
   // Precedes a handover. The table has the new name of a directory even if the kernel has failed to

@@ -93,8 +93,8 @@ bool FuseChannel::invalidate_name(KernelInodeId parent, std::string_view name) c
   return send_name_invalidation(parent, name, /*flags=*/0);
 }
 
-void FuseChannel::expire_name(KernelInodeId parent, std::string_view name) const {
-  send_name_invalidation(parent, name, FUSE_EXPIRE_ONLY);
+bool FuseChannel::expire_name(KernelInodeId parent, std::string_view name) const {
+  return send_name_invalidation(parent, name, FUSE_EXPIRE_ONLY);
 }
 
 void FuseChannel::delete_name(KernelInodeId parent, std::string_view name,

@@ -62,7 +62,7 @@ class FuseChannel {
   bool invalidate_name(KernelInodeId parent, std::string_view name) const;
   // Ends the timeout of `name`, but keeps its dentry. Blocks like invalidate_name(), which it
   // equals unless supports_name_expiry().
-  void expire_name(KernelInodeId parent, std::string_view name) const;
+  bool expire_name(KernelInodeId parent, std::string_view name) const;
   // As invalidate_name(). If the dentry has `inode`, also clears the cached link count of that,
   // which ends its inotify watches.
   void delete_name(KernelInodeId parent, std::string_view name, KernelInodeId inode) const;

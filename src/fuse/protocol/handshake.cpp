@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fs/filesystem.h"
+#include "fuse/protocol/kernel_release.h"
 
 namespace rollfs {
 namespace {
@@ -16,6 +17,7 @@ constexpr uint32_t kRequiredFlags = FUSE_ASYNC_READ | FUSE_BIG_WRITES | FUSE_PAR
                                     FUSE_FLOCK_LOCKS;
 // A default ACL overrides the umask, so the kernel must leave that to the filesystem.
 constexpr uint32_t kAclFlags = FUSE_POSIX_ACL | FUSE_DONT_MASK | FUSE_SETXATTR_EXT;
+constexpr uint32_t kCacheFlags = FUSE_CACHE_SYMLINKS | FUSE_DO_READDIRPLUS | FUSE_READDIRPLUS_AUTO;
 // FUSE_DIRECT_IO_ALLOW_MMAP as a bit of `flags2`. The headers of Linux 6.1 lack it.
 constexpr uint32_t kAllowMmapFlag = 1U << (36U - 32U);
 
@@ -60,8 +62,18 @@ Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acl
       .flags2 = allows_mmap ? kAllowMmapFlag : 0};
 }
 
+// ReplyTracker needs FUSE_EXPIRE_ONLY for a listing. With FUSE_READDIRPLUS_AUTO, a program such as
+// `du`, which reads all names first, gets the inodes of only one reply. Without it, a listing takes
+// five times the requests, which is too many while a reply has only one page.
+uint32_t choose_cache_flags(const fuse_init_in& offer) {
+  if (!supports_name_expiry(offer)) {
+    return offer.flags & FUSE_CACHE_SYMLINKS;
+  }
+  return offer.flags & kCacheFlags & ~(is_kernel_at_least("6.16") ? FUSE_READDIRPLUS_AUTO : 0U);
+}
+
 Result<> check_inherited_protocol(const KernelProtocol& protocol) {
-  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | FUSE_EXPORT_SUPPORT | FUSE_INIT_EXT;
+  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | kCacheFlags | FUSE_EXPORT_SUPPORT | FUSE_INIT_EXT;
   const auto combine_flags = [](uint64_t low, uint64_t high) { return low | (high << 32U); };
   const uint64_t flags = combine_flags(protocol.flags, protocol.extended_flags);
   const uint64_t unknown_flags = flags & ~combine_flags(kKnownFlags, kAllowMmapFlag);

@@ -1,6 +1,7 @@
 #include "fuse/protocol/init_responder.h"
 
 #include "base/log.h"
+#include "fs/filesystem.h"
 
 namespace rollfs {
 
@@ -10,17 +11,20 @@ Result<> InitResponder::accept_request(const Request& request) {
   return {};
 }
 
-void InitResponder::send_reply(bool has_acls) {
+void InitResponder::send_reply(const Filesystem& filesystem) {
   if (!pending_init_) {
     return;
   }
-  const Result<fuse_init_out> reply =
-      negotiate_protocol(pending_init_->offer, has_acls, channel_.is_exported());
+  Result<fuse_init_out> reply =
+      negotiate_protocol(pending_init_->offer, filesystem.has_acls(), channel_.is_exported());
   if (reply) {
     if (!supports_shared_mappings(pending_init_->offer)) {
       log_warning(
           "MAP_SHARED will fail with ENODEV: the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux "
           "6.6)");
+    }
+    if (filesystem.has_format_2()) {  // Else a live return to release 1.2.1 must stay possible.
+      reply->flags |= choose_cache_flags(pending_init_->offer);
     }
     protocol_ = {reply->minor, reply->flags, reply->flags2, reply->max_write};
     channel_.send_reply(pending_init_->request_id, as_message(*reply));

@@ -9,6 +9,8 @@
 
 namespace rollfs {
 
+class Filesystem;
+
 class InitResponder {
  public:
   explicit InitResponder(FuseChannel channel) : channel_(channel) {}
@@ -16,7 +18,7 @@ class InitResponder {
   // Fails if the kernel is unsuitable for any volume, so that the node does not join.
   Result<> accept_request(const Request& request);
   // Does nothing unless a request is pending.
-  void send_reply(bool has_acls);
+  void send_reply(const Filesystem& filesystem);
 
   // Returns nothing before the reply.
   [[nodiscard]] std::optional<KernelProtocol> get_protocol() const { return protocol_; }

@@ -234,6 +234,10 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     finish_close(request);
     return;
   }
+  if (request.header.opcode == FUSE_READDIRPLUS && result->max_name_duration > 0s && is_current) {
+    send_listing(request, *result);
+    return;
+  }
   const KernelInodeId entry_inode = std::exchange(request.entry_inode, 0);
   const KernelInodeId inode = entry_inode != 0 ? entry_inode : request.header.nodeid;
   if (request.header.opcode == FUSE_OPEN || std::holds_alternative<CreateReply>(result->body)) {
@@ -268,6 +272,29 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   }
 }
 
+void KernelSession::send_listing(const Request& request, Reply& reply) {
+  const std::vector<ListingEntry> entries =
+      operations_.value().add_listed_files(request, reply, [this](KernelInodeId inode, uint64_t size) {
+        return sizes_.get_state(inode).is_exact(size) && !writable_pages_.may_have_stores(inode);
+      });
+  if (entries.empty()) {
+    channel_.send_reply(request.header.unique, {}, reply.data);
+    return;
+  }
+  for (const auto& [inode, encoding, may_cache_attributes] : entries) {
+    if (const fuse_attr& attributes = encoding->entry_out.attr;
+        S_ISREG(attributes.mode) && table_.get_inode(inode).lookup_count == 1) {
+      sizes_.add_inode(inode, attributes.size);
+    }
+    table_.publish_inode(inode);
+    shared_state_.inodes_with_pages.extend(inode);
+  }
+  metadata_cache_.send_listing(request, reply, entries, backend_->get_lease_expiry());
+  for (size_t count = entries.size(); count > 0; --count) {
+    names_.enforce_inode_limit();
+  }
+}
+
 void KernelSession::send_error(const Request& request, int error_code) {
   pages_.end_request(request);
   open_files_.record_reply(request, nullptr, /*reply_inode=*/0);
@@ -280,6 +307,9 @@ void KernelSession::send_error(const Request& request, int error_code) {
   statistics_.record_error(reported_code);
   if (reported_code == EIO) {
     failed_appends_.record_io_error(request);
+  }
+  if (reported_code == EIO || get_pending_request(request).state == RequestState::kAbandoned) {
+    metadata_cache_.revoke_changed_names(request);
   }
   channel_.send_error(request.header.unique, reported_code);
 }

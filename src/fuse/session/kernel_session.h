@@ -148,6 +148,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
                          bool needs_completion);
   Task<> repeat_execution(PendingRequest& request, WritablePages::Access access);
   void send_result(PendingRequest& request, Result<Reply>& result, bool is_current);
+  void send_listing(const Request& request, Reply& reply);
   void send_error(const Request& request, int error_code);
   void undo_lookup(Request& request);
 

@@ -7,7 +7,7 @@ namespace rollfs {
 Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
   const bool is_rejoin = get_protocol().has_value();
-  init_responder_.send_reply(filesystem.has_acls());
+  init_responder_.send_reply(filesystem);
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
     store_errors_.clear_losses_of_freed_files();

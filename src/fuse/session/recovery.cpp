@@ -46,7 +46,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   repeats_resent_requests_ = std::exchange(memory.repeated_request_count, 0) == 0;
   init_responder_.restore_state(connection);
   metadata_cache_.get_name_revoker().restore_state(connection);
-  table_.recover_state(memory);
+  metadata_cache_.get_name_revoker().recover_absent_names(table_.recover_state(memory));
   store_errors_.set_lease_expiry(shared_state_.lease_expiry);
   store_errors_.recover_state();
   lost_locks_.recover_state();
