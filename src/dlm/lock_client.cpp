@@ -256,7 +256,7 @@ void LockClient::handle_denial(const LockDenial& denial) {
 }
 
 void LockClient::handle_callback(const LockCallback& callback) {
-  if (callback.name.type == options_.sparse_type) {
+  if (callback.name.type == options_.sparse_type || ranges_.is_member(callback.name)) {
     router_.flush_messages_to_master(callback.name);  // They can include its release.
   }
   if (CachedLock* lock = find_lock(callback.name)) {
@@ -398,8 +398,11 @@ Task<> LockClient::run_downconversion(CachedLock& lock, CachedLock::Downconversi
 
 void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
   const LockName name = lock.get_name();
-  // Another node rarely needs the same sparse lock, and its request causes a callback.
-  const MessageUrgency urgency = name.type == options_.sparse_type && !lock.has_conflict()
+  // Another node rarely needs the same sparse lock, or a member of a range that has readers. Its
+  // request causes a callback.
+  const bool is_rarely_needed = name.type == options_.sparse_type ||
+                                (ranges_.is_member(name) && ranges_.is_yielding(name.number));
+  const MessageUrgency urgency = is_rarely_needed && !lock.has_conflict()
                                      ? MessageUrgency::kDeferred
                                      : MessageUrgency::kImmediate;
   if (!result) {

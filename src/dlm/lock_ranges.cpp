@@ -76,6 +76,12 @@ bool LockRanges::is_readable(uint64_t number) const {
   return range != nullptr && is_readable(*range);
 }
 
+bool LockRanges::is_unwritten_since(uint64_t number, TimePoint time) const {
+  const Range* range = find_range(number / kSize);
+  return range != nullptr && is_readable(*range) && range->write_locks.empty() &&
+         range->last_write_time < time;
+}
+
 bool LockRanges::is_quiet(const Range& range) const {
   return loop_.get_time() >= range.last_write_time + range.quiet_duration;
 }
@@ -90,6 +96,12 @@ void LockRanges::request_range(uint64_t number) {
       request_times_.try_emplace(number / kSize, loop_.get_time()).second) {
     requests_.spawn_inline(run_request(number / kSize));
   }
+}
+
+Task<bool> LockRanges::try_acquire_range(uint64_t number) {
+  const Result<LockGuard> guard = co_await client_.acquire(
+      make_range_name(number / kSize), LockMode::kProtectedRead, LockQueueing::kTry);
+  co_return guard.has_value();
 }
 
 Task<> LockRanges::run_request(uint64_t index) {
@@ -129,6 +141,11 @@ LockGuard LockRanges::acquire_if_implied(LockName name) {
                            : LockGuard();
 }
 
+LockGuard LockRanges::acquire_without_message(LockName name) {
+  LockGuard guard = client_.acquire_if_cached(name, LockMode::kProtectedRead);
+  return guard ? std::move(guard) : acquire_if_implied(name);
+}
+
 Task<> LockRanges::register_lock(LockName name) {
   while (!is_stopped_ && is_implied(name)) {
     CachedLock& lock = *client_.find_lock(name);
@@ -160,7 +177,7 @@ void LockRanges::update_lock(CachedLock& lock) {
 }
 
 void LockRanges::try_imply(CachedLock& lock) {
-  if (lock.is_blank() && is_readable(lock.get_name().number)) {
+  if (lock.is_blank() && is_readable(lock.get_name().number) && can_imply_(lock.get_name().type)) {
     count_probe("dlm.lock_implied");
     lock.imply();
     ++client_.held_lock_count_;

@@ -25,16 +25,26 @@ class LockRanges {
 
   LockRanges(EventLoop& loop, LockClient& client, const LockManagerOptions& options);
 
+  [[nodiscard]] bool is_member(LockName name) const { return member_types_[name.type]; }
   // Starts to acquire the range of `number` in PR. That delays no writer, and may never succeed.
   void request_range(uint64_t number);
+  // Acquires that range in PR within one round trip, unless another node has it for writing.
+  Task<bool> try_acquire_range(uint64_t number);
+  [[nodiscard]] bool has_request(uint64_t number) const {
+    return request_times_.contains(number / kSize);
+  }
   // Returns once that request has ended, or is older than `max_age`.
   Task<> wait_for_request(uint64_t number, Duration max_age);
   // True if an acquisition of a member in PR needs no message.
   [[nodiscard]] bool is_readable(uint64_t number) const;
+  // True if it is readable, and this node has had no write mode there since `time`.
+  [[nodiscard]] bool is_unwritten_since(uint64_t number, TimePoint time) const;
   // True if this node is lowering the write modes in the range of `number` for a reader.
   [[nodiscard]] bool is_yielding(uint64_t number) const;
   // Returns a PR guard if the lock is implied or can be, and otherwise an empty one.
   LockGuard acquire_if_implied(LockName name);
+  // The same, but also for a cached lock.
+  LockGuard acquire_without_message(LockName name);
   [[nodiscard]] bool is_implied(LockName name) const;
   // Returns once the master knows the lock, of which the caller has a guard. An implied lock has
   // neither a value nor watchers.
@@ -43,6 +53,8 @@ class LockRanges {
   // When a writer needs the range, the idle implied locks that `is_in_use` rejects are released
   // instead of registered. Their hooks must not wait.
   void set_use_test(std::function<bool(LockName)> is_in_use) { is_in_use_ = std::move(is_in_use); }
+  // A member type that `can_imply` rejects takes the range only for writing.
+  void set_type_test(std::function<bool(uint8_t)> can_imply) { can_imply_ = std::move(can_imply); }
   // A writer keeps a range from its readers for this long after its last use of a write mode. The
   // time grows whenever it has to take the range back.
   void set_min_quiet_duration(Duration duration) { min_quiet_duration_ = duration; }
@@ -93,6 +105,7 @@ class LockRanges {
   uint8_t range_type_;
   std::bitset<256> member_types_;
   std::function<bool(LockName)> is_in_use_ = [](LockName) { return true; };
+  std::function<bool(uint8_t)> can_imply_ = [](uint8_t) { return true; };
   Duration min_quiet_duration_ = 250ms;
   bool is_stopped_ = false;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Range>> ranges_;  // By index.

@@ -157,7 +157,9 @@ void Incarnation::create_upper_layers() {
   lock_options.sparse_type = static_cast<uint8_t>(LockType::kName);
   lock_options.range_type = static_cast<uint8_t>(LockType::kRange);
   lock_options.range_member_types = {static_cast<uint8_t>(LockType::kOpen),
-                                     static_cast<uint8_t>(LockType::kInode)};
+                                     static_cast<uint8_t>(LockType::kInode),
+                                     static_cast<uint8_t>(LockType::kDirectoryName),
+                                     static_cast<uint8_t>(LockType::kDirectoryIndex)};
   lock_options.handle_failure = handle_failure;
   reset_inspection_handler();
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);

@@ -1,5 +1,7 @@
 // Many nodes that start to write one directory at once. All durations are simulated.
+#include "base/work_counters.h"
 #include "fs/filesystem_fixture.h"
+#include "fs/volume.h"
 
 namespace rollfs {
 namespace {
@@ -154,6 +156,21 @@ TEST_F(DirectoryContentionTest, EndOfSharingDoesNotMakeReadersWaitForALostNode) 
   }
   EXPECT_LT(longest_call / 1ms, 600);
   EXPECT_EQ(probes.get_count("fs.directory_unshared"), 1);
+}
+
+TEST_F(DirectoryContentionTest, ListingOfAnIdleDirectoryLocksNoBucketAndReadsThemTogether) {
+  create_directories({.node_count = 16, .disk = {.size = 16 * kGiB}});
+  wait_for_calls(start_publishers());
+  cluster_->advance_clock(500ms);
+  EXPECT_EQ(probes_.get_count("fs.directory_unshared"), 0);
+  cluster_->advance_clock(1s);
+  EXPECT_EQ(probes_.get_count("fs.directory_unshared"), 2);
+
+  const WorkCounters before = get_work_counters();
+  expect_published_names();
+  constexpr auto kBucketType = static_cast<uint8_t>(LockType::kBucket);
+  EXPECT_EQ(get_work_counters().lock_messages[kBucketType], before.lock_messages[kBucketType]);
+  EXPECT_LT(get_work_counters().disk_reads - before.disk_reads, 32);  // For 128 buckets.
 }
 
 TEST_F(DirectoryContentionTest, FullBucketsOfASharedDirectorySplitTogether) {

@@ -63,6 +63,7 @@ TEST_F(NamespaceTest, RenameSplitsAFullTargetBucket) {
 }
 
 TEST_F(NamespaceTest, ColdLookupFindsTheIndexWhetherOrNotItFollowsTheInode) {
+  use_format_1();  // In format 2, the read of a range can include both directories.
   start_cluster({.node_count = 2});
   SimulatedNode& writer = get_node(0);
   ASSERT_OK(writer.create_directory("/adjacent"));

@@ -4,6 +4,7 @@
 #include "fs/inode/block_reader.h"
 #include "fs/policy/hint.h"
 #include "fs/policy/lock_withdrawal.h"
+#include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -141,18 +142,54 @@ Task<Result<std::shared_ptr<Bucket>>> BucketCache::load(RecordNumber directory, 
                                                         uint64_t min_version) {
   SectorPtr sector = CO_TRY(co_await volume_.load_record(number));
   CO_TRY(sector->check_min_version(min_version));
+  co_return co_await load_entries(directory, number, std::move(sector));
+}
+
+Task<Result<std::shared_ptr<Bucket>>> BucketCache::load_entries(RecordNumber directory,
+                                                                RecordNumber number,
+                                                                SectorPtr sector) {
   const BucketRecord record = CO_TRY(decode_bucket(sector->get_content(), volume_.superblock));
   std::vector<BucketEntry> entries =
       CO_TRY(co_await read_bucket_entries(volume_, directory, record));
+  co_return insert_loaded(number, std::move(sector), record, std::move(entries));
+}
+
+std::shared_ptr<Bucket> BucketCache::insert_loaded(RecordNumber number, SectorPtr sector,
+                                                   const BucketRecord& record,
+                                                   std::vector<BucketEntry> entries) {
   if (is_current(number)) {
-    co_return find(number);  // Another reader has loaded it meanwhile.
+    return find(number);  // Another reader has loaded it meanwhile.
   }
-  auto bucket = std::make_shared<Bucket>(volume_, blocks_, number, directory, std::move(sector));
+  auto bucket =
+      std::make_shared<Bucket>(volume_, blocks_, number, record.directory, std::move(sector));
   bucket->set_entries(std::move(entries));
   bucket->block_ = record.block;
   bucket->birth_epoch_ = record.birth_epoch;
   insert(bucket);
-  co_return bucket;
+  return bucket;
+}
+
+Task<Result<>> BucketCache::load_adjacent_buckets(RecordNumber directory, RecordNumber first,
+                                                  size_t count) {
+  const Result<std::vector<SectorPtr>> sectors =
+      co_await volume_.log.load_sectors(volume_.superblock.get_record_offset(first), count);
+  std::vector<Task<Result<>>> loads;
+  for (size_t index = 0; sectors && index < count; ++index) {
+    loads.push_back(then(load_entries(directory, first + index, (*sectors)[index]),
+                         [](const Result<std::shared_ptr<Bucket>>&) { return Result<>(); }));
+  }
+  co_return co_await run_all(volume_.get_loop(), std::move(loads));
+}
+
+void BucketCache::insert_if_inline(RecordNumber directory, RecordNumber number, SectorPtr sector) {
+  const Result<BucketRecord> record = decode_bucket(sector->get_content(), volume_.superblock);
+  if (!record || record->directory != directory || record->block != 0) {
+    return;
+  }
+  if (Result<std::vector<BucketEntry>> entries =
+          decode_bucket_entries(record->inline_entries, volume_.superblock)) {
+    insert_loaded(number, std::move(sector), *record, std::move(*entries));
+  }
 }
 
 std::shared_ptr<Bucket> BucketCache::create(RecordNumber directory, RecordClaim claim) {

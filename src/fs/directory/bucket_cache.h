@@ -37,6 +37,9 @@ class BucketCache : private LockHooks {
   [[nodiscard]] bool is_current(RecordNumber number) const;
   // Returns nothing unless is_current().
   [[nodiscard]] std::optional<RecordHistory> find_history(RecordNumber number) const;
+  // These two require that the index lock covers the buckets. They leave any failure to lock().
+  Task<Result<>> load_adjacent_buckets(RecordNumber directory, RecordNumber first, size_t count);
+  void insert_if_inline(RecordNumber directory, RecordNumber number, SectorPtr sector);
   // Returns the inode of a name as this node last saw it, without a lock. Only a hint.
   [[nodiscard]] std::optional<InodeId> guess_inode(RecordNumber number, uint64_t hash,
                                                    std::string_view name) const;
@@ -71,6 +74,11 @@ class BucketCache : private LockHooks {
   [[nodiscard]] static BucketValue make_value(const Bucket& bucket);
   Task<Result<std::shared_ptr<Bucket>>> load(RecordNumber directory, RecordNumber number,
                                              uint64_t min_version);
+  Task<Result<std::shared_ptr<Bucket>>> load_entries(RecordNumber directory, RecordNumber number,
+                                                     SectorPtr sector);
+  std::shared_ptr<Bucket> insert_loaded(RecordNumber number, SectorPtr sector,
+                                        const BucketRecord& record,
+                                        std::vector<BucketEntry> entries);
   void insert(const std::shared_ptr<Bucket>& bucket);
   void update_size(Bucket& bucket);
   void evict(RecordNumber number);

@@ -2,8 +2,8 @@
 
 #include "base/probe.h"
 #include "format/record_copy.h"
-#include "fs/snapshot/snapshot_id.h"
 #include "fs/policy/elapsed_time.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -66,6 +66,8 @@ DirectoryCache::DirectoryCache(Volume& volume, SpaceManager& space, InodeCache& 
                                ReferenceTable& references, BucketCache& buckets)
     : volume_(volume), space_(space), inodes_(inodes), references_(references), buckets_(buckets) {
   volume.set_hooks(LockType::kDirectoryIndex, *this);
+  inodes.get_range_reader().set_directory_handler(
+      std::bind_front(&DirectoryCache::insert_from_range, this));
 }
 
 std::shared_ptr<Directory> DirectoryCache::find(RecordNumber number) const {
@@ -135,8 +137,10 @@ Task<> DirectoryCache::preload(InodeId id) {
 // current if the inode confirms the guess, because the caller already holds the index lock.
 Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(InodeId id) {
   const RecordNumber next_record = id.number + 1;
-  const bool reads_ahead =
-      !inodes_.contains(id.number) && volume_.superblock.is_valid_record(next_record);
+  const bool reads_ahead = !volume_.locks.get_ranges().is_implied(
+                               make_lock_name(LockType::kDirectoryIndex, id.number)) &&
+                           !inodes_.contains(id.number) &&
+                           volume_.superblock.is_valid_record(next_record);
   std::optional<Result<SectorPtr>> next_sector;
   WaitQueue read_completed;
   TaskScope scope(volume_.get_loop());
@@ -146,6 +150,10 @@ Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(Inod
   const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
   if (!S_ISDIR(fields.mode)) {
     co_return make_error(ENOTDIR);
+  }
+  if (const std::shared_ptr<Directory> directory =
+          find(id.number)) {  // From the read of its range.
+    co_return IndexSector{directory->index_record_, directory->sector_};
   }
   if (!reads_ahead || fields.index_record != next_record) {
     SectorPtr sector = CO_TRY(co_await volume_.load_record(fields.index_record));
@@ -160,20 +168,49 @@ Task<Result<DirectoryCache::IndexSector>> DirectoryCache::load_index_sector(Inod
 }
 
 Task<Result<std::shared_ptr<Directory>>> DirectoryCache::load(InodeId id) {
-  auto [index_record, sector] = CO_TRY(co_await load_index_sector(id));
+  IndexSector index = CO_TRY(co_await load_index_sector(id));
+  co_return insert_index(id, std::move(index));
+}
+
+Result<std::shared_ptr<Directory>> DirectoryCache::insert_index(InodeId id, IndexSector index) {
+  if (std::shared_ptr<Directory> directory = find(id.number)) {
+    return directory;  // Another reader has loaded it meanwhile.
+  }
   DirectoryIndexRecord record =
-      CO_TRY(decode_directory_index(sector->get_content(), volume_.superblock));
+      TRY(decode_directory_index(index.sector->get_content(), volume_.superblock));
   if (record.fields.directory != id.number) {
-    co_return make_error(kErrorCorrupt, "index record {} of directory {} belongs to directory {}",
-                         index_record, id.number, record.fields.directory);
+    return make_error(kErrorCorrupt, "index record {} of directory {} belongs to directory {}",
+                      index.number, id.number, record.fields.directory);
   }
-  // Another reader may have loaded the directory meanwhile.
-  std::shared_ptr<Directory>& directory = directories_[id.number];
-  if (!directory) {
-    directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
-                                            std::move(sector), std::move(record));
+  return directories_[id.number] =
+             std::make_shared<Directory>(volume_, space_.get_blocks(), id, index.number,
+                                         std::move(index.sector), std::move(record));
+}
+
+// Any damage recurs in the read of the record that it concerns, which reports it.
+void DirectoryCache::insert_from_range(RecordNumber number,
+                                       const RangeReader::SectorFinder& find_sector) {
+  const std::shared_ptr<Inode> inode = inodes_.find(number);
+  if (!inode || !inode->is_directory() || inode->get_fields().link_count == 0 || find(number)) {
+    return;
   }
-  co_return directory;
+  const RecordNumber index_record = inode->get_fields().index_record;
+  const LockGuard guard = volume_.locks.get_ranges().acquire_if_implied(
+      make_lock_name(LockType::kDirectoryIndex, number));
+  if (!guard || !find_sector(index_record)) {
+    return;
+  }
+  const std::shared_ptr<Directory> directory =
+      insert_index(inode->get_id(), {index_record, find_sector(index_record)}).value_or(nullptr);
+  if (!directory || directory->fields_.is_shared || directory->buckets.get_root_level() > 0) {
+    return;
+  }
+  count_probe("fs.directory_read_with_range");
+  for (const Extent& range : directory->buckets.find(0, kHashKeyCount)) {
+    if (SectorPtr sector = find_sector(range.value)) {
+      buckets_.insert_if_inline(number, range.value, std::move(sector));
+    }
+  }
 }
 
 void DirectoryCache::handle_conflict(LockName name, LockMode /*requested_mode*/) {
@@ -287,8 +324,23 @@ Task<Result<>> DirectoryCache::prefetch_buckets(const LockedDirectory& directory
                                                 uint64_t end) {
   CO_TRY(co_await directory->buckets.load(begin, end));
   std::vector<Task<Result<>>> loads;
+  std::vector<RecordNumber> numbers;
   for (const Extent& range : directory->buckets.find(begin, end)) {
-    loads.push_back(load_bucket(directory.get_access(), range.value));
+    if (!buckets_.is_current(range.value)) {
+      numbers.push_back(range.value);
+    }
+  }
+  std::ranges::sort(numbers);
+  const auto is_gap = [&](RecordNumber left, RecordNumber right) {
+    return !directory.get_access().is_covered || right != left + 1 ||
+           right % volume_.superblock.records_per_group == 0;
+  };
+  for (auto first = numbers.begin(); first != numbers.end();) {
+    const auto last = std::min(std::adjacent_find(first, numbers.end(), is_gap), numbers.end() - 1);
+    loads.push_back(first == last ? load_bucket(directory.get_access(), *first)
+                                  : buckets_.load_adjacent_buckets(directory->get_id().number,
+                                                                   *first, last - first + 1));
+    first = last + 1;
   }
   co_return co_await run_all(volume_.get_loop(), std::move(loads));
 }

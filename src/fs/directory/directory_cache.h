@@ -138,6 +138,9 @@ class DirectoryCache : private LockHooks {
                                                    std::optional<Duration> timeout);
   Task<Result<IndexSector>> load_index_sector(InodeId id);
   Task<Result<std::shared_ptr<Directory>>> load(InodeId id);
+  Result<std::shared_ptr<Directory>> insert_index(InodeId id, IndexSector index);
+  // Caches the index and the inline buckets of `number`, if that is a directory with implied locks.
+  void insert_from_range(RecordNumber number, const RangeReader::SectorFinder& find_sector);
   bool record_bucket_miss(Directory& directory) const;
   Task<Result<LockedBucket>> read_ahead_and_lock(const LockedDirectory& directory, Extent range,
                                                  LockMode mode);

@@ -11,7 +11,8 @@ class ListingBuilder {
   static constexpr uint64_t kDotDotCookie = 2;
 
   // See Filesystem::read_directory() and WalkPrefetcher::get_lookahead_count().
-  ListingBuilder(uint64_t cookie, size_t max_count, size_t lookahead_count = 0) : cookie_(cookie), max_count_(max_count), lookahead_count_(lookahead_count) {}
+  ListingBuilder(uint64_t cookie, size_t max_count, size_t lookahead_count = 0)
+      : cookie_(cookie), max_count_(max_count), lookahead_count_(lookahead_count) {}
 
   // Returns the hash key of the first bucket to add.
   [[nodiscard]] uint64_t get_first_key() const;

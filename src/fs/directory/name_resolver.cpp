@@ -58,6 +58,10 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
   const uint64_t hash = CO_TRY(check_and_hash_name(name, volume_.superblock));
   LockedEntry locked =
       CO_TRY(co_await lock_entry(parent, name, hash, /*accepts_pending_name=*/true));
+  if (should_lock_range(locked)) {
+    co_await inodes_.get_range_reader().try_lock_range(locked.entry->inode.number,
+                                                       S_ISDIR(locked.entry->file_type));
+  }
   FoundEntry found = copy_entry(locked);
   locked.unlock();
   Result<Entry> entry = co_await resolve_unlocked_entry(parent, std::move(found));
@@ -67,6 +71,13 @@ Task<Result<Entry>> NameResolver::lookup(InodeId parent, std::string_view name) 
   count_probe("fs.lookup_raced_with_unlink");
   locked = CO_TRY(co_await lock_entry(parent, name, hash, /*accepts_pending_name=*/false));
   co_return co_await resolve_locked_entry(std::move(locked));
+}
+
+bool NameResolver::should_lock_range(const LockedEntry& locked) const {
+  return locked.entry != nullptr && !locked.directory->get_fields().is_shared &&
+         inodes_.get_range_reader().should_lock_range(locked.entry->inode.number) &&
+         apply_hint(volume_, directories_.estimate_entries_age(locked.directory->get_id()) >=
+                                 RangeReader::kMinAge);
 }
 
 // Fails with ESTALE if the inode has lost its last link.
@@ -194,7 +205,7 @@ NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
   if (S_ISDIR(found.file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);
-    found.name_guard = volume_.locks.acquire_if_cached(lock_name, LockMode::kProtectedRead);
+    found.name_guard = volume_.locks.get_ranges().acquire_without_message(lock_name);
     if (!found.name_guard) {
       volume_.locks.prefetch(lock_name, LockMode::kProtectedRead);
     }
@@ -208,11 +219,8 @@ std::optional<Attributes> NameResolver::try_reference_file(RecordNumber number) 
       inode->get_fields().link_count == 0) {
     return std::nullopt;
   }
-  const LockName open_lock = make_lock_name(LockType::kOpen, number);
-  LockGuard open_guard = volume_.locks.acquire_if_cached(open_lock, LockMode::kProtectedRead);
-  if (!open_guard) {
-    open_guard = volume_.locks.get_ranges().acquire_if_implied(open_lock);
-  }
+  LockGuard open_guard =
+      volume_.locks.get_ranges().acquire_without_message(make_lock_name(LockType::kOpen, number));
   const LockGuard inode_guard = volume_.locks.acquire_if_cached(
       make_lock_name(LockType::kInode, number), LockMode::kProtectedRead);
   if (!open_guard || !inode_guard) {

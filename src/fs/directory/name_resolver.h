@@ -50,6 +50,7 @@ class NameResolver {
 
   Task<Result<LockedEntry>> lock_entry(InodeId parent, std::string_view name, uint64_t hash,
                                        bool accepts_pending_name);
+  [[nodiscard]] bool should_lock_range(const LockedEntry& locked) const;
   FoundEntry copy_entry(const LockedEntry& locked);
   Task<Result<Entry>> resolve_unlocked_entry(InodeId parent, FoundEntry found);
 

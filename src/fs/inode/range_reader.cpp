@@ -5,12 +5,30 @@
 #include "fs/policy/hint.h"
 
 namespace rollfs {
-namespace {
 
-// The neighbors of a younger inode, such as a scratch file or a log, are likely to change too.
-constexpr Duration kMinInodeAge = 2s;
+// A node of release 1.2.1, which format 2 excludes, writes a directory without its range.
+RangeReader::RangeReader(Volume& volume, Callbacks callbacks)
+    : volume_(volume), ranges_(volume.locks.get_ranges()), callbacks_(std::move(callbacks)) {
+  ranges_.set_type_test([&volume](uint8_t type) {
+    return volume.has_format_2() || LockType{type} == LockType::kOpen ||
+           LockType{type} == LockType::kInode;
+  });
+}
 
-}  // namespace
+bool RangeReader::should_lock_range(RecordNumber number) const {
+  return !callbacks_.is_cached(number) && !ranges_.is_readable(number) &&
+         !ranges_.has_request(number) &&
+         apply_hint(volume_, !missed_ranges_.contains(number / LockRanges::kSize));
+}
+
+Task<> RangeReader::try_lock_range(RecordNumber number, bool is_directory) {
+  if (!co_await ranges_.try_acquire_range(number)) {
+    count_probe("fs.range_denied");
+    missed_ranges_.insert(number / LockRanges::kSize);
+  } else if (!is_directory) {
+    first_files_.insert(number);
+  }
+}
 
 void RangeReader::record_miss(RecordNumber number, const InodeFields& fields) {
   if (ranges_.is_readable(number)) {
@@ -18,7 +36,7 @@ void RangeReader::record_miss(RecordNumber number, const InodeFields& fields) {
   }
   const uint64_t index = number / LockRanges::kSize;
   const bool is_old =
-      fields.change_time <= to_timestamp(volume_.get_loop().get_wall_time() - kMinInodeAge);
+      fields.change_time <= to_timestamp(volume_.get_loop().get_wall_time() - (2 * kMinAge));
   if (apply_hint(volume_, is_old && missed_ranges_.contains(index))) {
     missed_ranges_.erase(index);
     ranges_.request_range(number);
@@ -29,7 +47,8 @@ void RangeReader::record_miss(RecordNumber number, const InodeFields& fields) {
 
 bool RangeReader::should_read_range(RecordNumber number) const {
   return ranges_.is_implied(make_lock_name(LockType::kInode, number)) &&
-         apply_hint(volume_, !read_ranges_.contains(number / LockRanges::kSize));
+         apply_hint(volume_, !first_files_.contains(number) &&
+                                 !read_ranges_.contains(number / LockRanges::kSize));
 }
 
 Task<> RangeReader::read_range(RecordNumber number) {
@@ -63,11 +82,23 @@ Task<> RangeReader::read_range(RecordNumber number) {
   }
   count_probe("fs.range_read");
   const RecordNumber first = guards.front().first;
+  const TimePoint start_time = volume_.get_loop().get_time();
+  const bool was_unwritten = ranges_.is_unwritten_since(number, start_time);
   const Result<std::vector<SectorPtr>> sectors = co_await volume_.log.load_sectors(
       superblock.get_record_offset(first), guards.back().first - first + 1);
+  const SectorFinder find_sector = [&](RecordNumber record) {
+    return record >= first && record - first < sectors->size() ? (*sectors)[record - first]
+                                                               : nullptr;
+  };
+  // A lock that is still implied has kept the range throughout the read.
+  const bool is_unchanged = was_unwritten && ranges_.is_unwritten_since(number, start_time) &&
+                            ranges_.is_implied(make_lock_name(LockType::kInode, first));
   for (const auto& [record, guard] : guards) {
     if (sectors && (*sectors)[record - first]->get_content().type == MetadataType::kInode) {
       callbacks_.accept_record(record, (*sectors)[record - first]);
+      if (is_unchanged) {
+        accept_directory_(record, find_sector);
+      }
     } else {
       volume_.locks.release_when_idle(make_lock_name(LockType::kInode, record));
     }

@@ -18,8 +18,21 @@ class RangeReader {
     std::function<void(RecordNumber, SectorPtr)> accept_record;
   };
 
-  RangeReader(Volume& volume, Callbacks callbacks)
-      : volume_(volume), ranges_(volume.locks.get_ranges()), callbacks_(std::move(callbacks)) {}
+  // Returns a sector of the same read that is current if its lock can be implied, or else null.
+  using SectorFinder = std::function<SectorPtr(RecordNumber)>;
+  // Follows Callbacks::accept_record.
+  using DirectoryHandler = std::function<void(RecordNumber, const SectorFinder&)>;
+
+  // The neighbors of a younger inode, such as a scratch file or a log, are likely to change too.
+  static constexpr Duration kMinAge = 1s;
+
+  RangeReader(Volume& volume, Callbacks callbacks);
+  void set_directory_handler(DirectoryHandler handler) { accept_directory_ = std::move(handler); }
+
+  // For an inode whose directory has been unchanged for kMinAge. True if try_lock_range() should
+  // precede the requests for its own locks.
+  [[nodiscard]] bool should_lock_range(RecordNumber number) const;
+  Task<> try_lock_range(RecordNumber number, bool is_directory);
 
   // Follows a reference whose lock was not cached. The second old inode of a range requests it.
   void record_miss(RecordNumber number, const InodeFields& fields);
@@ -35,6 +48,9 @@ class RangeReader {
   Volume& volume_;
   LockRanges& ranges_;
   Callbacks callbacks_;
+  DirectoryHandler accept_directory_ = [](RecordNumber, const SectorFinder&) {};
+  // The files for which a range was locked. Each is read alone, in case no neighbor follows.
+  ExpiringSet first_files_{volume_.get_loop(), kHistoryDuration};
   // These three hold range indexes.
   ExpiringSet missed_ranges_{volume_.get_loop(), kHistoryDuration};
   // A working set that exceeds the cache would otherwise load a whole range for each miss.

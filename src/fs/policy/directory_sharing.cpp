@@ -16,6 +16,10 @@ constexpr int64_t kWriterChangeWindowSeconds = 5;
 // It stops being shared when only one node has written for this long.
 constexpr int64_t kSingleWriterSeconds = 60;
 constexpr Duration kWriterCheckInterval = 1s;
+// One with this many buckets also stops when it has been idle for this long, because each reader
+// would have to lock them all.
+constexpr uint64_t kMinIdleBucketCount = 32;
+constexpr Duration kIdleDuration = 1s;
 
 // These double with each retry of an operation, so that it cannot starve.
 constexpr Duration kMinIndexTimeout = 5ms;
@@ -222,6 +226,12 @@ void DirectorySharing::score_change(const LockedDirectory& directory, const Buck
   if (!directory.is_exclusive()) {
     start_early_split(*directory, splitter_.score_change(*directory, bucket, name_hash));
   }
+  if (directory->get_fields().is_shared) {
+    last_change_times_[directory->get_id()] = volume_.get_loop().get_time();
+    if (idle_checker_.get_task_count() == 0) {
+      idle_checker_.spawn(run_idle_checks());
+    }
+  }
 }
 
 void DirectorySharing::check_writers(Directory& directory) {
@@ -229,7 +239,7 @@ void DirectorySharing::check_writers(Directory& directory) {
   if (directory.get_fields().is_shared && now >= directory.next_writer_check) {
     directory.next_writer_check = now + kWriterCheckInterval;
     if (has_single_writer(directory)) {
-      start_task(directory.get_id(), end_sharing_if_single_writer(directory.get_id()));
+      start_task(directory.get_id(), end_pointless_sharing(directory.get_id()));
     }
   }
 }
@@ -241,14 +251,53 @@ bool DirectorySharing::has_single_writer(const Directory& directory) const {
                                  kSingleWriterSeconds);
 }
 
-Task<Result<>> DirectorySharing::end_sharing_if_single_writer(InodeId id) {
+// Only the last writer can tell without comparing clocks.
+bool DirectorySharing::is_idle(const Directory& directory) const {
+  return directory.get_fields().is_shared && !times_.may_have_scratch_files(directory) &&
+         directory.times.last_writer == volume_.slot &&
+         !last_change_times_.contains(directory.get_id());
+}
+
+// A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
+Task<Result<>> DirectorySharing::end_pointless_sharing(InodeId id) {
   const LockGuard election = CO_TRY(co_await elect_maintainer(id));
   LockedDirectory directory = CO_TRY(co_await splitter_.lock_for_maintenance(id));
   CO_TRY(co_await times_.lock_for_reading(directory));
-  if (has_single_writer(*directory)) {
+  if (has_single_writer(*directory) || is_idle(*directory)) {
     CO_TRY(co_await end_sharing(directory));
   }
   co_return {};
+}
+
+Task<> DirectorySharing::run_idle_checks() {
+  EventLoop& loop = volume_.get_loop();
+  while (!last_change_times_.empty()) {
+    co_await sleep_for(loop, kIdleDuration / 8);
+    std::erase_if(last_change_times_, [&](const auto& entry) {
+      const bool is_due = loop.get_time() > entry.second + kIdleDuration;
+      if (is_due && !volume_.view->has_unreachable_node()) {
+        start_task(entry.first, end_sharing_if_idle(entry.first));
+      }
+      return is_due;
+    });
+  }
+}
+
+Task<Result<>> DirectorySharing::end_sharing_if_idle(InodeId id) {
+  {
+    LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+    const Extent range = CO_TRY(co_await DirectoryCache::find_bucket(directory, /*key=*/0));
+    if (range.length > kHashKeyCount / kMinIdleBucketCount ||
+        !times_.try_lock_for_reading(directory) || !is_idle(*directory)) {
+      co_return {};
+    }
+  }
+  co_return co_await end_pointless_sharing(id);
+}
+
+Task<> DirectorySharing::drain() {
+  idle_checker_.cancel_all();
+  return tasks_.join();
 }
 
 Task<Result<>> DirectorySharing::end_sharing(LockedDirectory& directory) {

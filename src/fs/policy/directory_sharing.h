@@ -1,6 +1,8 @@
 // The policy for directories that several nodes write: when one is shared, and how it is locked.
 #pragma once
 
+#include <map>
+
 #include "fs/directory/directory_times.h"
 #include "fs/policy/bucket_splitter.h"
 
@@ -36,7 +38,7 @@ class DirectorySharing {
   Task<Result<>> end_sharing(LockedDirectory& directory);
 
   // Returns when the background work has finished.
-  Task<> drain() { return tasks_.join(); }
+  Task<> drain();
 
  private:
   Task<Result<LockGuard>> elect_maintainer(InodeId id);
@@ -49,7 +51,10 @@ class DirectorySharing {
   Task<Result<>> record_writer(const LockedDirectory& directory, bool expects_pending_name);
   Task<Result<>> start_sharing(const LockedDirectory& directory);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
-  Task<Result<>> end_sharing_if_single_writer(InodeId id);
+  [[nodiscard]] bool is_idle(const Directory& directory) const;
+  Task<Result<>> end_pointless_sharing(InodeId id);
+  Task<> run_idle_checks();
+  Task<Result<>> end_sharing_if_idle(InodeId id);
 
   void start_early_split(const Directory& directory, std::optional<uint32_t> max_width);
   Task<Result<>> split_wide_buckets(InodeId id, uint32_t max_width);
@@ -60,7 +65,9 @@ class DirectorySharing {
   DirectoryCache& directories_;
   DirectoryTimes& times_;
   BucketSplitter splitter_{volume_, space_, directories_};
+  std::map<InodeId, TimePoint> last_change_times_;  // Of this node, until their idle check.
   TaskScope tasks_;
+  TaskScope idle_checker_{volume_.get_loop()};
 };
 
 }  // namespace rollfs

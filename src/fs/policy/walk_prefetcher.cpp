@@ -77,7 +77,8 @@ void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
   if (Listing* listing = use_listing(directory);
       listing != nullptr && listing->entries.size() < kMaxEntryCount && !entries.empty()) {
     // The kernel asks again for the entries that did not fit its buffer.
-    const uint64_t last_cookie = std::exchange(listing->last_cookie, std::max(listing->last_cookie, entries.back().cookie));
+    const uint64_t last_cookie =
+        std::exchange(listing->last_cookie, std::max(listing->last_cookie, entries.back().cookie));
     listing->entries.insert(
         listing->entries.end(),
         std::ranges::upper_bound(entries, last_cookie, {}, &ListedInode::cookie), entries.end());
@@ -206,7 +207,7 @@ void WalkPrefetcher::request_entries(Listing& listing) {
 void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window) {
   if (entry.is_directory || kind > WalkKind::kAttributes ||
       (kind == WalkKind::kAttributes && !inodes_.contains(entry.id.number) &&
- loading_files_.insert(entry.id.number).second)) {
+       loading_files_.insert(entry.id.number).second)) {
     tasks_.spawn(load_entry(entry, kind, window));
   }
 }
@@ -214,6 +215,7 @@ void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window
 Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t window) {
   if (is_snapshot_inode(entry.id)) {
     std::ignore = co_await load_snapshot_inode(entry.id, kind, window);
+    loading_files_.erase(entry.id.number);
     co_return;
   }
   const RecordNumber number = entry.id.number;

@@ -52,8 +52,8 @@ class WalkPrefetcher {
     uint64_t last_cookie = 0;
     uint64_t last_supplied_cookie = 0;
     boost::unordered_flat_set<RecordNumber> supplied_files;  // Until their first read.
-    InodeId last_id;             // Of the last lookup.
-    size_t requested_count = 0;  // At the front of `entries`.
+    InodeId last_id;                                         // Of the last lookup.
+    size_t requested_count = 0;                              // At the front of `entries`.
     WalkKind requested_kind = WalkKind::kNone;
     int64_t window = 0;
     int64_t credit = 0;  // The weight of the entries that may still be requested.

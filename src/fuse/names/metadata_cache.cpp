@@ -291,7 +291,8 @@ void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
   }
   if (has_timeout(reply)) {
     // See AbsentNames for the rest of a longer one.
-    const Duration timeout = std::clamp(reply.name_timeout, reply.attribute_timeout, kMaxCacheTimeout);
+    const Duration timeout =
+        std::clamp(reply.name_timeout, reply.attribute_timeout, kMaxCacheTimeout);
     cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
   }
   if (reply.name_timeout > 0s) {

@@ -117,7 +117,7 @@ class KernelMetadataCache {
   NamePins pins_;
   bool is_restricted_ = false;
   TimePoint latest_timeout_start_;  // Of the reply that is being sent.
-  TimePoint cache_expiry_;  // Does not cover the replies in `replies_`.
+  TimePoint cache_expiry_;          // Does not cover the replies in `replies_`.
   TaskScope late_revocations_;
 };
 

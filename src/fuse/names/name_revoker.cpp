@@ -95,9 +95,8 @@ void NameRevoker::record_cached_name(TrackedReply reply) {
   } else {
     DirectoryState& directory = get_directory_state(table_.get_inode(reply.name.parent));
     erase_expired_lookups(directory, now);
-    reply.visit_names([&](const std::string& name) {
-      directory.cached_lookups.push_back({name, expiry});
-    });
+    reply.visit_names(
+        [&](const std::string& name) { directory.cached_lookups.push_back({name, expiry}); });
     directory.last_lookup_expiry = expiry;
   }
 }
@@ -347,7 +346,8 @@ Task<> NameRevoker::expire_names(KernelInodeId parent, Revocation revocation) {
 // Returns when `reply` is processed, or its dentry is removed. A missing dentry proves nothing:
 // some kernels search before they lock the parent, and miss one that the caller has yet to insert.
 Task<> NameRevoker::wait_for_caller(TrackedReply reply, TimePoint start_time) {
-  TimePoint deadline = reply.inode != 0 || reply.listed_files ? TimePoint::max() : start_time + kIdleNameRemovalDelay;
+  TimePoint deadline = reply.inode != 0 || reply.listed_files ? TimePoint::max()
+                                                              : start_time + kIdleNameRemovalDelay;
   const auto was_found = std::make_shared<bool>(false);
   std::shared_ptr<WorkerThreads::Job> removal;
   const std::vector replies = {reply};

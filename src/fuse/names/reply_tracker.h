@@ -67,7 +67,8 @@ class ReplyTracker {
   using Handler = std::function<void(TrackedReply)>;
 
   // `handle_processed` is called for each reply that is found to be processed.
-  ReplyTracker(EventLoop& loop, FuseChannel channel, WorkerThreads& workers, Handler handle_processed)
+  ReplyTracker(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
+               Handler handle_processed)
       : loop_(loop),
         channel_(channel),
         workers_(workers),

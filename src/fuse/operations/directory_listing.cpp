@@ -50,7 +50,8 @@ size_t get_excess_entry_count(size_t max_size, bool is_plus) {
   return (max_size / get_entry_size(1, is_plus)) + 1;
 }
 
-Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size, bool is_plus) {
+Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size,
+                                bool is_plus) {
   Buffer buffer = Buffer::allocate(max_size);
   size_t size = 0;
   for (const DirectoryEntry& entry : entries) {

@@ -23,7 +23,8 @@ void narrow_cookies(std::vector<DirectoryEntry>& entries, uint64_t start_cookie)
 size_t get_excess_entry_count(size_t max_size, bool is_plus);
 
 // Encodes the longest prefix of `entries` that fits in `max_size` bytes, without inodes.
-Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size, bool is_plus);
+Buffer encode_directory_entries(const std::vector<DirectoryEntry>& entries, size_t max_size,
+                                bool is_plus);
 // `encoding` is a result of that function with `is_plus`.
 std::vector<fuse_direntplus*> list_encoded_entries(Buffer& encoding);
 

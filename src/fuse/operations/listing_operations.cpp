@@ -52,9 +52,9 @@ std::vector<ListingEntry> Operations::add_listed_files(const Request& request, R
     if (inode != 0) {
       resolved_names_.record_listed_name(name, inode, attributes->link_count == 1);
       encoding->entry_out = encode_entry(inode, *attributes);
-      entries.push_back({inode, encoding,
-                         caches_lookup_attributes_ &&
-                             get_attribute_duration(*attributes) >= kMaxCacheTimeout});
+      entries.push_back(
+          {inode, encoding,
+           caches_lookup_attributes_ && get_attribute_duration(*attributes) >= kMaxCacheTimeout});
     }
   }
   return entries;

@@ -73,7 +73,8 @@ uint32_t choose_cache_flags(const fuse_init_in& offer) {
 }
 
 Result<> check_inherited_protocol(const KernelProtocol& protocol) {
-  constexpr uint32_t kKnownFlags = kRequiredFlags | kAclFlags | kCacheFlags | FUSE_EXPORT_SUPPORT | FUSE_INIT_EXT;
+  constexpr uint32_t kKnownFlags =
+      kRequiredFlags | kAclFlags | kCacheFlags | FUSE_EXPORT_SUPPORT | FUSE_INIT_EXT;
   const auto combine_flags = [](uint64_t low, uint64_t high) { return low | (high << 32U); };
   const uint64_t flags = combine_flags(protocol.flags, protocol.extended_flags);
   const uint64_t unknown_flags = flags & ~combine_flags(kKnownFlags, kAllowMmapFlag);

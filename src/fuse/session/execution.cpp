@@ -273,8 +273,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
 }
 
 void KernelSession::send_listing(const Request& request, Reply& reply) {
-  const std::vector<ListingEntry> entries =
-      operations_.value().add_listed_files(request, reply, [this](KernelInodeId inode, uint64_t size) {
+  const std::vector<ListingEntry> entries = operations_.value().add_listed_files(
+      request, reply, [this](KernelInodeId inode, uint64_t size) {
         return sizes_.get_state(inode).is_exact(size) && !writable_pages_.may_have_stores(inode);
       });
   if (entries.empty()) {
