@@ -252,6 +252,11 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   } else if (request.is_page_read() && !table_.get_inode(inode).is_immutable) {
     shared_state_.inodes_with_pages.insert(inode);
     futexes_.record_page_read(inode);
+    // A thread may now wait for a mutex of LMDB, whose owner's death causes no invalidation.
+    if (file_locks_.has_range_lock(inode) && writable_pages_.has_writable_descriptor(inode) &&
+        file_locks_.get_wal_index_use(inode) == WalIndexUse::kNone) {
+      futexes_.record_invalidation(inode);
+    }
     writable_pages_.record_page_read(request, get_total_size(result->data));
   }
   // A store changes the times and the block count without a request.
