@@ -94,11 +94,14 @@ std::string format_json(const std::vector<PathChange>& changes) {
 
 std::string format_path_list(const BackupPlan& plan, std::string_view format) {
   std::set<std::string> paths = format == "restic" ? plan.leaf_paths : plan.removed_paths;
-  for (const auto& [path, file_type] : plan.copied_paths) {
-    if (format == "rsync" ||
-        (format == "obsolete" && (!S_ISDIR(file_type) || plan.replaced_files.contains(path)))) {
+  if (format == "rsync") {
+    for (const auto& [path, file_type] : plan.copied_paths) {
       paths.insert(path);
     }
+  } else if (format == "obsolete") {
+    paths.insert(plan.leaf_paths.begin(), plan.leaf_paths.end());
+    paths.insert(plan.replaced_files.begin(), plan.replaced_files.end());
+    paths.erase(".");
   }
   std::string text;
   for (const std::string& path : paths) {
@@ -155,7 +158,7 @@ void add_snapshot_diff_command(CLI::App& snapshot_command, CommandAction& action
   command->footer(
       "Example:\n"
       "  rollfs snapshot diff /mnt/farm monday tuesday --format rsync > changes\n"
-      "  rsync -aHAXI --from0 --files-from=changes --delete-missing-args --force \\\n"
+      "  rsync -aHAXI -@-1 --from0 --files-from=changes --delete-missing-args --force \\\n"
       "      /mnt/farm/.snapshots/tuesday/ /backup/farm/");
   bind_action(*command, action, run_diff, arguments);
 }

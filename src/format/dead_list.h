@@ -8,6 +8,8 @@
 
 namespace rollfs {
 
+inline constexpr size_t kEntriesPerDeadListPage = kSystemBlockCapacity / 16;
+
 // A SystemBlock whose content is entries for which is_retention_kind() holds.
 struct DeadListPage {
   BlockPointer next;

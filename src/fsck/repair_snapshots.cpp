@@ -9,8 +9,6 @@
 namespace rollfs {
 namespace {
 
-constexpr size_t kEntriesPerDeadListPage = kSystemBlockCapacity / 16;
-
 // Overlapping ranges become one, which stays until the last of their snapshots is destroyed.
 std::vector<SlotEntry> make_block_entries(std::vector<SnapshotContents::Blocks> ranges) {
   std::ranges::sort(ranges, {}, [](const auto& blocks) { return blocks.range.first; });

@@ -145,6 +145,9 @@ void DirectoryWatcher::keep_name_guard(InodeId id, LockGuard guard) {
 
 Task<Result<DirectoryLocation>> DirectoryWatcher::locate_directory(InodeId id,
                                                                    std::string likely_name) {
+  if (id == kSnapshotListInode) {
+    co_return DirectoryLocation{kRootInode, std::string(kSnapshotListName)};
+  }
   const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
   if (fields.link_count == 0 || !S_ISDIR(fields.mode)) {
     co_return make_error(ENOENT);

@@ -8,7 +8,7 @@ namespace rollfs {
 
 class DeadLists {
  public:
-  static constexpr size_t kEntriesPerPage = kSystemBlockCapacity / 16;
+  static constexpr size_t kEntriesPerPage = kEntriesPerDeadListPage;
 
   DeadLists(Volume& volume, SlotTable& table, SpaceManager& space, SystemFiles& system_files)
       : volume_(volume), table_(table), space_(space), system_files_(system_files) {}

@@ -57,14 +57,20 @@ Task<Result<InodeId>> SnapshotNamespace::identify_inode(RecordNumber number) {
   co_return CO_TRY(co_await cache_.lock_record(number))->get_id();
 }
 
+// The kernel finds the name of a handle's directory in a listing of its parent, which the list is
+// not in. So both operations give it that name.
 Task<Result<InodeId>> SnapshotNamespace::get_parent(InodeId directory) {
   if (directory == kSnapshotListInode) {
+    co_await volume_.kernel_cache.follow_directory(directory);
     co_return kRootInode;
   }
   co_return CO_TRY(co_await cache_.lock_inode(directory))->get_parent();
 }
 
 Task<Result<Entry>> SnapshotNamespace::lookup_inode(InodeId id) {
+  if (id == kSnapshotListInode) {
+    co_await volume_.kernel_cache.follow_directory(id);
+  }
   co_return Entry{CO_TRY(co_await get_attributes(id))};
 }
 
