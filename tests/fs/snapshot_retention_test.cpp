@@ -240,6 +240,24 @@ TEST_F(SnapshotRetentionTest, ZeroedRangeGetsNewBlocksForItsWritesInPlace) {
   expect_intact_snapshots(1);
 }
 
+// A new daemon has no spare record, so a change without an admission would fail a check.
+TEST_P(SeededRetentionTest, EachChangeCanBeTheFirstOfItsDaemon) {
+  start_cluster({.node_count = 2, .seed = GetParam()});
+  const InodeId file = require_value(get_node(0).create_file("/file"));
+  ASSERT_OK(change_range(file, {.size = kMiB, .allocates_space = true}));
+  change_tree(60);
+  record_snapshot("first");
+  ASSERT_OK(get_node(0).upgrade());
+  ASSERT_OK(change_range(file, {.size = kMiB, .allocates_space = true, .extends_file = true}));
+  for (size_t index = 0; index < 20; ++index) {
+    create_snapshot(fmt::format("snapshot-{}", index));
+    ASSERT_OK(get_node(1).upgrade());
+    while (!apply_random_change(get_node(1))) {
+    }
+  }
+  expect_intact_snapshots(0);
+}
+
 TEST_F(SnapshotRetentionTest, FullVolumeKeepsExecutedStoresAndAdmitsNoFurtherPage) {
   start_cluster({.disk = {.size = 64 * kMiB}});
   const InodeId file = create_written_file("/file", 2 * kMiB);

@@ -118,7 +118,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
         *inode, change.offset, end < old_size ? end : std::max(end, round_up(old_size, kBlockSize)),
         change.allocates_space));
   } else {
-    CO_TRY(co_await volume_.log.wait_for_capacity());
+    CO_TRY(co_await space_.wait_for_record_change());
   }
 
   InodeFields& fields = inode->modify_fields();
