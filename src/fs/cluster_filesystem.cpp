@@ -28,6 +28,7 @@ constexpr Duration kHandoverPause = 10s;
 
 constexpr SnapshotSection kReferenceSection{"fs.references", SectionKind::kMandatory};
 constexpr SnapshotSection kOrphanSection{"fs.orphans", SectionKind::kMandatory};
+constexpr SnapshotSection kEpochSection{"fs.epochs", SectionKind::kCritical};
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
@@ -70,7 +71,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
           CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
       CO_TRY(co_await log_.open());
     }
-    CO_TRY(co_await snapshots_.enter_current_epoch());
+    // A successor cannot wait for the snapshot table, whose writer may wait for the space lock.
+    if (!is_restored_) {
+      CO_TRY(co_await snapshots_.enter_current_epoch());
+    }
     CO_TRY(co_await adopter_.start());
     space_.start();
     cleaner_.start();
@@ -226,6 +230,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
     writer.save_component(kOrphanSection, orphans_);
     space_.get_grace_period().save_state(writer);
     adopter_.save_state(writer);
+    if (volume_.snapshots.current_epoch > 0) {
+      writer.write_section(kEpochSection, [&] {
+        writer.write(volume_.snapshots.current_epoch);
+        writer.write(volume_.snapshots.epochs);
+      });
+    }
   }
 
   void restore_state(SnapshotReader& reader) override {
@@ -233,6 +243,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     reader.restore_component(kOrphanSection, orphans_);
     space_.get_grace_period().restore_state(reader);
     adopter_.restore_state(reader);
+    reader.read_section(kEpochSection, [&] {
+      reader.read_into(volume_.snapshots.current_epoch);
+      reader.read_into(volume_.snapshots.epochs);
+    });
+    is_restored_ = true;
     restored_space_guard_ =
         volume_.locks.restore_guard(make_lock_name(LockType::kSpace), LockMode::kProtectedRead);
   }
@@ -716,6 +731,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   bool is_running_ = false;
+  bool is_restored_ = false;
   bool has_flushed_for_stop_ = false;
   LockGuard
       restored_space_guard_;  // Until start() has loaded the pools, which its release returns.

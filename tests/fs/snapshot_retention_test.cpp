@@ -230,6 +230,8 @@ TEST_F(SnapshotRetentionTest, ZeroedRangeGetsNewBlocksForItsWritesInPlace) {
   ASSERT_OK(change_range(file, zeroing));
   EXPECT_EQ(require_value(get_node(0).get_attributes(file)).allocated_size, 2 * kMiB);
   fill_volume();
+  create_snapshot("second");
+  ASSERT_OK(get_node(0).upgrade());  // The overwrite is the first change of this daemon.
   const std::string data = generate_data(kMiB, 2);
   ASSERT_OK(get_node(0).write_data(file, 0, data));
 

@@ -376,6 +376,15 @@ Task<Result<>> FileData::finish_overwrite(Inode& inode, InPlaceOverwrite overwri
 Task<Result<>> FileData::move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts) {
   CO_TRY(co_await volume_.log.checkpoint());  // No replay needs the original blocks afterward.
   CO_TRY(co_await volume_.log.wait_for_capacity());
+  // A new snapshot would retain the borrowed blocks, so the original ones replace them in the pool.
+  if (inode.get_fields().link_count > 0 &&
+      inode.get_fields().history.epoch < volume_.snapshots.current_epoch) {
+    count_probe("fs.overwrite_overtaken_by_snapshot");
+    for (const InPlaceOverwrite::Part& part : parts) {
+      space_.get_blocks().add(part.original_blocks);
+    }
+    co_return {};
+  }
   count_probe("fs.overwrite_moved_back");
   for (InPlaceOverwrite::Part& part : parts) {
     const OwnedRange& blocks = part.original_blocks;

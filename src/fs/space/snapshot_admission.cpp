@@ -7,8 +7,7 @@ namespace {
 
 constexpr size_t kMaxSpareCount = 64;
 
-// An operation copies at most 10 records. What it leaves serves those that must not fail, and then
-// the overwrites on a full volume, which cannot wait for a refill.
+// An operation copies at most 10 records. What it leaves serves those that must not fail.
 size_t get_min_spare_count(SpacePriority priority) {
   if (priority >= SpacePriority::kUnversioned) {
     return 0;

@@ -284,10 +284,17 @@ Task<Result<Reservation>> SpaceManager::reserve_up_to(uint64_t max_data_block_co
 
 Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_count) {
   const uint64_t count = data_block_count + kOverwriteMetadataCount;
+  if (count_missing_spare_records(SpacePriority::kRemoval) > 0) {
+    CO_TRY(co_await claim_spare_records(SpacePriority::kRemoval));
+  }
   BorrowedBlocks borrowed;
   borrowed.space_guard = CO_TRY(co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval));
   borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
   CO_TRY(co_await wait_until_admitted(SpacePriority::kRemoval, /*has_space_guard=*/true));
+  if (count_missing_spare_records(SpacePriority::kReclaim) > 0) {
+    borrowed = {};
+    co_return co_await borrow_blocks(data_block_count);
+  }
   co_return borrowed;
 }
 
