@@ -73,6 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--warm-up", type=int, default=0, help="seconds before each trial")
     add("--duration", type=int, default=60, help="seconds of each trial")
     add("--history-interval", help="also run `bench history` with this interval")
+    add("--history-skip", help="the workloads that it omits")
     add(
         "--event",
         type=parse_event,
@@ -217,6 +218,7 @@ class MachineRun:
         command += ["--first-node", self.first_node, "--seed", options.seed]
         command += ["--duration", "86400s", "--interval", options.history_interval]
         command += ["--orphan-size", "1M", "--record", self.output_directory / "run.history"]
+        command += ["--skip", options.history_skip] if options.history_skip else []
         return self.start_workload("history", command, "recording")
 
     def gather_results(self) -> None:
