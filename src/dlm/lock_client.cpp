@@ -357,9 +357,12 @@ Task<> LockClient::run_worker() {
 
 bool LockClient::is_eviction_due() const {
   const size_t running_count = downconversions_.get_task_count();
+  // These stay even if the locks of open files exceed the limit, and take memory beyond it.
+  const size_t min_idle_count =
+      std::clamp<size_t>(8192, cached_lock_limit_ / 16, cached_lock_limit_ / 4);
   const bool is_over_limit =
-      release_all_count_ > 0 || (held_lock_count_ > cached_lock_limit_ + running_count &&
-                                 idle_lock_count_ > cached_lock_limit_ / 4);
+      release_all_count_ > 0 ||
+      (held_lock_count_ > cached_lock_limit_ + running_count && idle_lock_count_ > min_idle_count);
   return is_over_limit && !idle_locks_.empty() && running_count < kMaxEvictionConcurrency;
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 // Each takes a thread.
 constexpr size_t kMaxTaskCount = 32;
+// Each takes about 3 KiB, and its job delays those that a request needs.
+constexpr size_t kMaxDeflationCount = 256;
 // The holder of the lock can be a call whose request does not show that, such as unlink(). The size
 // is then inflated all the same, before any node can evict this one.
 constexpr Duration kLockTimeout = 1s;
@@ -17,6 +19,7 @@ constexpr Duration kLockPollInterval = 5ms;
 
 // No other node can resize a private file. It keeps its name until the unlink is durable.
 void SizeInflater::handle_lease_expiry() {
+  deflation_queue_.clear();
   const Filesystem* const filesystem = guard_.get_filesystem();
   std::vector<KernelInodeId> inodes = list_readable_inodes();
   std::erase_if(inodes, [&](KernelInodeId inode) {
@@ -29,11 +32,28 @@ void SizeInflater::handle_lease_expiry() {
 
 void SizeInflater::handle_lease_renewal() {
   tasks_.cancel_all();
+  deflation_queue_.clear();
   for (const auto& [inode, increment] : increments_) {
-    sizes_.change_state(inode, [](CachedSize& state) {
-      state.set_inflation(false);
-      state.lower_to(kMaxFileSize);
-    });
+    sizes_.change_state(inode, [](CachedSize& state) { state.set_inflation(false); });
+    deflation_queue_.push_back(inode);
+  }
+  std::ranges::partition(deflation_queue_,
+                         [this](auto inode) { return !appended_inodes_.contains(inode); });
+  for (size_t count = 0; count < kMaxDeflationCount && !deflation_queue_.empty(); ++count) {
+    tasks_.spawn_inline(deflate_sizes());
+  }
+}
+
+// A request that needs the size of a queued file lowers it itself.
+Task<> SizeInflater::deflate_sizes() {
+  while (!deflation_queue_.empty()) {
+    const KernelInodeId inode = deflation_queue_.back();
+    deflation_queue_.pop_back();
+    if (increments_.contains(inode)) {
+      sizes_.change_state(inode, [](CachedSize& state) { state.lower_to(kMaxFileSize); });
+      co_await sizes_.wait_for_state(inode, std::not_fn(&CachedSize::is_lowering),
+                                     services_.loop.get_time() + kLockTimeout);
+    }
   }
 }
 

@@ -46,6 +46,7 @@ class SizeInflater {
   Task<> inflate_sizes(std::vector<KernelInodeId> inodes);
   Task<Result<>> inflate_size(KernelInodeId inode, std::shared_ptr<WorkerJob> lock_holder,
                               TimePoint deadline);
+  Task<> deflate_sizes();
   void assume_inflated_size(KernelInodeId inode);
 
   const SizeUpdater::Dependencies& services_;
@@ -55,6 +56,7 @@ class SizeInflater {
   std::set<KernelInodeId> appended_inodes_;
   // What the last inflation has added, for the open files that have had one.
   std::map<KernelInodeId, uint64_t> increments_;
+  std::vector<KernelInodeId> deflation_queue_;  // The last one is next.
   TaskScope tasks_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered_map.hpp>
 
 #include "fuse/attributes/cached_size.h"
 #include "fuse/mapping/page_invalidator.h"
@@ -135,7 +136,7 @@ class SizeUpdater {
   Task<> unblock_caller(KernelInodeId inode);
 
   Dependencies services_;
-  boost::unordered_flat_map<KernelInodeId, File> files_;
+  boost::unordered_map<KernelInodeId, File> files_;  // A flat table would take twice the memory.
   std::map<KernelInodeId, WaitQueue> waiters_;
   uint64_t last_serial_number_ = 0;
   uint64_t truncation_count_ = 0;
