@@ -113,6 +113,9 @@ Configuration choose_configuration(uint64_t seed) {
     cluster.locks = {};  // With a small lock cache, each operation would wait for the disk.
     configuration.is_nearly_full = false;
   }
+  cluster.frontend.has_writable_references =
+      !configuration.has_faults && !configuration.has_gray_faults &&
+      cluster.mount.filesystem.durability == DurabilityMode::kClose;
   return configuration;
 }
 

@@ -93,6 +93,7 @@ class SimulatedMount::TypedCall final : public Call {
 SimulatedMount::SimulatedMount(EventLoop& loop, Random& random, SimulatedMountOptions options)
     : loop_(loop),
       random_(random),
+      has_writable_references_(options.has_writable_references),
       scheduler_(loop, *this,
                  {.timeout = options.request_timeout, .unknown_outcome_code = kErrorInterrupted}),
       supervision_(loop),

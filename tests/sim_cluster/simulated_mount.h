@@ -34,6 +34,8 @@ struct SimulatedMountOptions {
   // Answers lookups and stats from a KernelCacheModel, and wakes some of their callers late.
   bool has_kernel_cache = false;
   std::optional<CacheCallback> ignored_callback;
+  // Each referenced file counts as open for writing, so that its changes can be deferred.
+  bool has_writable_references = false;
 };
 
 // Forwards each call to the current incarnation, with the RequestScheduler and the
@@ -111,7 +113,9 @@ class SimulatedMount : public MountFrontend,
     directory_move_time_ = loop_.get_time() + duration;
   }
   [[nodiscard]] OpenCounts get_open_counts(InodeId id) const override {
-    return open_files_.get_open_counts(id);
+    OpenCounts counts = open_files_.get_open_counts(id);
+    counts.writable += has_writable_references_ && references_.contains(id) ? 1 : 0;
+    return counts;
   }
   [[nodiscard]] std::vector<InodeId> list_open_files() const override {
     return open_files_.list_open_files();
@@ -220,6 +224,7 @@ class SimulatedMount : public MountFrontend,
 
   EventLoop& loop_;
   Random& random_;
+  bool has_writable_references_;
   MountBackend* backend_ = nullptr;
   Filesystem* filesystem_ = nullptr;
   FileLockManager* file_locks_ = nullptr;
