@@ -186,8 +186,11 @@ class TcpBlockDevice final : public BlockDevice {
     if (transfer_size <= kMaxSmallTransferSize) {
       return small_channel_;
     }
+    // A deferred stream has nothing pending between its commits, but its writer waits for this
+    // thread.
+    serial_size_ = pending_size_ > kLaneStride ? 0 : serial_size_ + transfer_size;
     if (!stream_detector_.record_transfer(transfer_size, loop_.get_time()) ||
-        pending_size_ <= kLaneStride) {
+        serial_size_ > kLaneStride) {
       return bulk_channel_;
     }
     const size_t index =
@@ -280,7 +283,8 @@ class TcpBlockDevice final : public BlockDevice {
   std::array<std::unique_ptr<CommandChannel>, kStreamLaneCount> stream_channels_;
   StreamDetector stream_detector_;
   uint64_t stream_size_ = 0;
-  uint64_t pending_size_ = 0;      // Of all transfers.
+  uint64_t serial_size_ = 0;   // Transferred since more than kLaneStride bytes were last pending.
+  uint64_t pending_size_ = 0;  // Of all transfers.
   TimePoint answered_issue_time_;  // Of the newest small command that has completed.
   Mutex reservation_mutex_;
   UnflushedWrites unflushed_writes_;
