@@ -13,6 +13,7 @@
 #include "node/log_checker.h"
 #include "node/quota_checker.h"
 #include "node/random_client.h"
+#include "node/snapshot_client.h"
 #include "rpc/protocol_version.h"
 #include "sim/seeded_random.h"
 
@@ -31,6 +32,7 @@ constexpr Duration kMaxWriteDelay = 150s;  // Of a late write. Most runs are sho
 constexpr size_t kOrphanCountToFillLog = 3000;
 constexpr size_t kOrphanCountToFillTable = 33'000;
 constexpr IncarnationIndex kFinalIncarnation = 1;
+constexpr IncarnationIndex kSnapshotIncarnation = 2;
 
 struct Configuration {
   SimulatedClusterOptions cluster;
@@ -39,6 +41,8 @@ struct Configuration {
   bool has_quotas = false;  // Their limits are nearly reached.
   bool has_faults = false;
   bool has_gray_faults = false;
+  bool has_snapshots = false;
+  Duration snapshot_time_error{};
   bool has_upgrades = false;
   bool has_planted_stall = false;
   bool kills_replayer = false;  // In each episode, instead of random faults.
@@ -144,6 +148,9 @@ class ClusterSimulation {
                             {.name_count = 48, .name_length = 200}};
     workload_.starts_with_format_1 = !cluster_.get_superblock().has_format_2;
     workload_.has_upgrades = configuration.has_upgrades;
+    workload_.has_faults = configuration.has_faults || configuration.has_upgrades;
+    workload_.has_snapshots = configuration.has_snapshots;
+    workload_.snapshot_time_error = configuration.snapshot_time_error;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
     workload_.creates_after_batch = configuration.creates_after_batch;
     workload_.may_run_out_of_space = configuration.has_quotas || configuration.is_nearly_full ||
@@ -180,6 +187,7 @@ class ClusterSimulation {
     TRY(stop_clients());
     cluster_.get_disk().release_writes();
     TRY(read_final_state());
+    TRY(finish_snapshots());
     TRY(check_history(workload_.history));
     TRY(check_logs());
     TRY(cluster_.run_fsck());
@@ -449,6 +457,20 @@ class ClusterSimulation {
     return node.run_task(run_final_reads(client));
   }
 
+  Result<> finish_snapshots() {
+    if (SimulatedNode& node = cluster_.get_node(0); configuration_.has_snapshots) {
+      TRY(node.run_task(verify_and_destroy_snapshots(workload_, node)));
+    }
+    for (const auto& [name, snapshot] : workload_.snapshots) {
+      for (Operation read : snapshot.reads) {
+        read.incarnation = kSnapshotIncarnation;
+        read.spans_rejoin = true;  // A creation may take longer than kMaxStall.
+        workload_.history.record_past_read(read, snapshot.earliest_time, snapshot.latest_time);
+      }
+    }
+    return {};
+  }
+
   Result<> check_logs() {
     for (const FileToken log : kSharedLogs) {
       const std::string content =
@@ -550,6 +572,15 @@ Result<uint64_t> run_stalling_simulation(uint64_t seed) {
 Result<uint64_t> run_quota_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_quotas = true;
+  configuration.cluster.initial_protocol.reset();
+  configuration.orphan_batch_size = 0;
+  return ClusterSimulation(configuration).run();
+}
+
+Result<uint64_t> run_snapshot_simulation(uint64_t seed, Duration time_error) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.has_snapshots = true;
+  configuration.snapshot_time_error = time_error;
   configuration.cluster.initial_protocol.reset();
   configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();

@@ -29,5 +29,8 @@ Result<uint64_t> run_quota_simulation(uint64_t seed);
 // The same, but every mount has the model of the kernel's caches, which ignores `ignored_callback`.
 Result<uint64_t> run_kernel_cache_simulation(uint64_t seed,
                                              std::optional<CacheCallback> ignored_callback);
+// As run_cluster_simulation(), while all nodes create, read and destroy snapshots. Each must equal
+// the models at its creation time plus `time_error`.
+Result<uint64_t> run_snapshot_simulation(uint64_t seed, Duration time_error = {});
 
 }  // namespace rollfs

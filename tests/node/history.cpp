@@ -63,13 +63,13 @@ std::string Operation::to_string() const {
 }
 
 Operation& OperationHistory::record_invocation(Operation operation) {
-  operation.invocation_index = ++event_count_;
+  operation.invocation_index = record_event();
   operation.invocation_time = simulator_.get_elapsed_time();
   return operations_.emplace_back(operation);
 }
 
 void OperationHistory::record_response(Operation& operation) {
-  operation.response_index = ++event_count_;
+  operation.response_index = record_event();
   operation.response_time = simulator_.get_elapsed_time();
 }
 
@@ -80,6 +80,21 @@ void OperationHistory::record_observation(const Operation& first, Operation obse
   observation.invocation_index = first.invocation_index;
   observation.invocation_time = first.invocation_time;
   record_response(operations_.emplace_back(observation));
+}
+
+void OperationHistory::record_past_read(Operation read, Duration earliest_time,
+                                        Duration latest_time) {
+  read.invocation_time = earliest_time;
+  read.response_time = latest_time;
+  read.invocation_index =
+      std::ranges::lower_bound(event_times_, earliest_time) - event_times_.begin();
+  read.response_index = std::ranges::upper_bound(event_times_, latest_time) - event_times_.begin();
+  operations_.push_back(read);
+}
+
+uint64_t OperationHistory::record_event() {
+  event_times_.push_back(simulator_.get_elapsed_time());
+  return event_times_.size();
 }
 
 uint32_t OperationHistory::compute_digest() const {

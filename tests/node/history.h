@@ -120,6 +120,8 @@ class OperationHistory {
   void record_response(Operation& operation);
   // Adds a successful `observation` that holds at some moment from `first` to now.
   void record_observation(const Operation& first, Operation observation);
+  // Adds a read that holds at some moment between two past times.
+  void record_past_read(Operation read, Duration earliest_time, Duration latest_time);
   void record_clean_stop(IncarnationIndex incarnation) { clean_incarnations_.insert(incarnation); }
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
@@ -129,10 +131,12 @@ class OperationHistory {
   [[nodiscard]] uint32_t compute_digest() const;
 
  private:
+  uint64_t record_event();  // Returns its index.
+
   const Simulator& simulator_;
   std::deque<Operation> operations_;
   std::set<IncarnationIndex> clean_incarnations_;
-  uint64_t event_count_ = 0;
+  std::vector<Duration> event_times_;
 };
 
 }  // namespace rollfs

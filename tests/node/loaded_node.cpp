@@ -7,6 +7,7 @@
 #include "node/orphan_client.h"
 #include "node/polling_client.h"
 #include "node/random_client.h"
+#include "node/snapshot_client.h"
 
 namespace rollfs {
 namespace {
@@ -74,6 +75,9 @@ Task<> LoadedNode::run_node() {
   }
   if (is_first_node_ && workload_.orphan_batch_size > 0) {
     client_tasks.spawn(create_orphan_batches(workload_, node_, should_idle_));
+  }
+  if (workload_.has_snapshots) {
+    client_tasks.spawn(run_snapshot_client(workload_, node_, should_idle_));
   }
   if (workload_.has_upgrades) {
     client_tasks.spawn(run_upgrades());

@@ -74,11 +74,12 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
   }
   operation.is_outcome_known = true;
   operation.error_code = error.code == EDQUOT ? ENOSPC : error.code;
-  // Only a full slot table can refuse a write to preallocated blocks.
+  // Only a full slot table can refuse a write to preallocated blocks. Under a snapshot, every
+  // change can need space.
   const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
                            workload_.orphan_batch_size == 0;
   if (operation.error_code == ENOSPC && workload_.may_run_out_of_space &&
-      may_need_space(operation.kind) && !is_reserved) {
+      (workload_.has_snapshots || (may_need_space(operation.kind) && !is_reserved))) {
     count_probe("workload.out_of_space");
     return;
   }

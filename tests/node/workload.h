@@ -27,6 +27,16 @@ struct Partition {
   size_t name_length = 0;   // Long names fill and split buckets.
 };
 
+struct RecordedSnapshot {
+  Duration earliest_time{};  // These two bound its instant.
+  Duration latest_time = Duration::max();
+  bool is_confirmed = false;  // Its creation has returned.
+  bool may_be_destroyed = false;
+  bool is_destroyed = false;
+  std::vector<Operation> reads;  // This and the next: see SnapshotContent.
+  std::vector<std::string> description;
+};
+
 class Workload {
  public:
   static constexpr uint32_t kSubdirectoryNameCount = 2;
@@ -76,8 +86,12 @@ class Workload {
   bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;
-  bool starts_with_format_1 = false;    // In which a reused slot forgets its replays.
-  std::vector<std::string> violations;  // Those that need no model to be seen.
+  bool has_faults = false;
+  bool has_snapshots = false;
+  Duration snapshot_time_error{};  // Shifts the recorded instants, to test the checker.
+  std::map<std::string, RecordedSnapshot> snapshots;  // By name.
+  bool starts_with_format_1 = false;                  // In which a reused slot forgets its replays.
+  std::vector<std::string> violations;                // Those that need no model to be seen.
 
  private:
   uint32_t next_serial_ = kFirstClientSerial;
