@@ -21,6 +21,7 @@
 #include "cli/seal_command.h"
 #include "cli/secret_command.h"
 #include "cli/settings_commands.h"
+#include "cli/snapshot_command.h"
 #include "cli/status_command.h"
 #include "cli/trim_command.h"
 #include "cli/upgrade_command.h"
@@ -72,6 +73,7 @@ int main(int argument_count, char** arguments) {
   add_grow_command(app, action);
   add_fsck_command(app, action);
   add_scrub_command(app, action);
+  add_snapshot_command(app, action);
   add_trim_command(app, action);
   add_secret_command(app, action);
   add_disk_command(app, action);
