@@ -6,7 +6,7 @@
 # SCALE and RATE go to `farm`, HISTORY_INTERVAL (100ms) to `history`, FAULTS (all) to `cluster chaos`,
 # SEED (random) to all three, and MOUNT_OPTIONS (cache_size=256M) to every node.
 # With OLD_EXECUTABLE, the cluster starts on that release, and is upgraded live and downgraded in a
-# cycle, with a finalize and a rollback.
+# cycle, with a finalize and a rollback. Otherwise cycle-snapshots.py runs too, unless SNAPSHOTS is 0.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 ROLLFS_EXECUTABLE OUTPUT_DIRECTORY" >&2 && exit 2; }
 
@@ -46,6 +46,10 @@ start_history --seed "$seed" \
   --interval "${HISTORY_INTERVAL:-100ms}" --record "$output_directory/run.history"
 start_workload farm trial: --seed "$seed" --duration $((duration_s + recovery_margin_s))s \
   --scale "${SCALE:-1}" --rate "${RATE:-5000}" --tolerate-node-failures
+if [[ ! -v OLD_EXECUTABLE && ${SNAPSHOTS:-1} == 1 ]]; then
+  start_program snapshots cycling \
+    "$(dirname "$0")/cycle-snapshots.py" "$rollfs" "$mountpoints" "$duration_s"
+fi
 
 print_progress "injecting faults for $duration_s s"
 "$rollfs" cluster chaos "$cluster_directory" --seed "$seed" --duration "${duration_s}s" \
@@ -63,6 +67,7 @@ wait_for_workload chaos || stop_workload farm || true
 print_progress "waiting for the final checks"
 [[ ! -v workload_pids[farm] ]] || wait_for_workload farm || true
 [[ ! -v workload_pids[upgrades] ]] || wait_for_workload upgrades || true
+[[ ! -v workload_pids[snapshots] ]] || wait_for_workload snapshots || true
 stop_workload statuses || true
 stop_workload history || true
 stop_and_check_cluster || true

@@ -97,6 +97,7 @@ def count_version_changes:
    ($history.violations_by_rule // {} | del(.stall) | to_entries[] | select(.value > 0)
     | "history: \(.value) x \(.key)"),
    ($statuses | find_version_failures),
+   (($snapshots[0].failures // ["no report; see snapshots.log"])[] | "snapshots: \(.)"),
    (select($fsck.is_clean != true) | "fsck: \($fsck.problems // "no report")"),
    ($log_lines[] | select((.text | startswith("error")) and (reports_injected_crash($rounds) | not))
     | "node \(.node) logged at \(.time | format_time): \(.text)"),
@@ -119,6 +120,8 @@ def count_version_changes:
   "history: \([$history.nodes[]?.call_count] | add) calls,"
     + " \([$history.nodes[]?.errors[].count] | add // 0) failed;"
     + " space returned after \($history.space_reclaim_s) s",
+  ($snapshots[0] | select(.snapshot_count)
+   | "snapshots: \(.snapshot_count) in \(.attempt_count) attempts; longest hold \(.max_hold_ms) ms"),
   "versions: \($statuses | length) statuses, \($statuses | count_version_changes) protocol changes",
   "longest call: \([$reports[].longest_stall_ms] | max // 0 | round) ms on any node,"
     + " \([$reports[] | select(.outages == []) | .longest_stall_ms] | max // 0 | round) ms on the"

@@ -7,6 +7,7 @@ set -euo pipefail
 program=$(realpath "$(dirname "$0")/chaos-verdict.jq")
 cd "$1"
 touch fsck.json
+[[ -e snapshots.json ]] || echo '{"failures": []}' >snapshots.json
 
 # A node writes the first kind of line whenever it loses its membership.
 line_pattern="warning: node '.*' joins again|warning: stores .* are lost|error: "
@@ -16,7 +17,7 @@ verdict=$(
     jq -R -n -r -L "${program%/*}" -f "$program" \
       --slurpfile faults faults.jsonl --slurpfile farm farm.json \
       --slurpfile history history.json --slurpfile fsck fsck.json --rawfile chaos_log chaos.log \
-      --slurpfile statuses statuses.jsonl
+      --slurpfile statuses statuses.jsonl --slurpfile snapshots snapshots.json
 )
 tee verdict.txt <<<"$verdict"
 [[ $verdict == *$'\nverdict: passed' ]]

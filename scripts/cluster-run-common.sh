@@ -68,12 +68,17 @@ start_cluster() {
 # Runs `rollfs bench NAME` in the background, with its report in NAME.json and its progress in
 # NAME.log. Returns when a line of the latter starts with READY_PREFIX.
 start_workload() {
+  start_program "$1" "$2" "$rollfs" bench "$1" --mounts "$mountpoints" --json "${@:3}"
+}
+
+# Usage: start_program NAME READY_PREFIX COMMAND...
+start_program() {
   local log=$output_directory/$1.log
   : >"$log"
-  "$rollfs" bench "$1" --mounts "$mountpoints" --json "${@:3}" >"$output_directory/$1.json" 2>"$log" &
+  "${@:3}" >"$output_directory/$1.json" 2>"$log" &
   workload_pids[$1]=$!
   until grep -q "^$2" "$log"; do
-    kill -0 "${workload_pids[$1]}" 2>/dev/null || fail "bench $1 ended early: $(tail -n 3 "$log")"
+    kill -0 "${workload_pids[$1]}" 2>/dev/null || fail "$1 ended early: $(tail -n 3 "$log")"
     sleep 0.1
   done
 }

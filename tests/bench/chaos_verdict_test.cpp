@@ -231,6 +231,13 @@ TEST_F(ChaosVerdictTest, RejectsFailedReports) {
   expect_failure("cluster chaos failed: node-1 did not recover");
 }
 
+TEST_F(ChaosVerdictTest, RejectsAFailedOrUnfinishedSnapshotCycle) {
+  write_file(volume_ / "snapshots.json", R"({"failures": ["cycle-1 has changed"]})");
+  expect_failure("snapshots: cycle-1 has changed");
+  write_file(volume_ / "snapshots.json", "");
+  expect_failure("snapshots: no report");
+}
+
 TEST_F(ChaosVerdictTest, RejectsMissingReports) {
   farm_ = history_ = fsck_ = nullptr;
   faults_.clear();
