@@ -327,6 +327,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   std::optional<TimePoint> get_entries_stable_time(InodeId directory) override {
+    if (is_snapshot_inode(directory) && directory != kSnapshotListInode) {
+      return volume_.get_loop().get_time() - 24h;  // They never change.
+    }
     return directories_.get_entries_stable_time(directory);
   }
 
@@ -340,7 +343,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   std::optional<Attributes> try_reference_file(RecordNumber number) override {
     budget_.record_operation();
-    return resolver_.try_reference_file(number);
+    return is_snapshot_number(number) ? snapshot_cache_.find_attributes(number)
+                                      : resolver_.try_reference_file(number);
   }
 
   Task<Result<>> add_reference(InodeId id) override {

@@ -6,6 +6,7 @@
 #include "fs/snapshot/snapshot_service.h"
 #include "fs/snapshot_tree_fixture.h"
 #include "fsck/usage_scan.h"
+#include "sim_cluster/interrupted_repair.h"
 
 namespace rollfs {
 namespace {
@@ -68,6 +69,17 @@ class SnapshotFsckTest : public SnapshotTreeFixture {
       }
     }
     return offsets;
+  }
+
+  ScrubState run_scrub() {
+    Scrubber& scrubber = get_filesystem(0).get_scrubber();
+    require_value(get_node(0).run_task(scrubber.start_scrub({.repairs = true})));
+    const auto read_state = [&] {
+      return require_value(get_node(0).run_task(scrubber.read_state()));
+    };
+    EXPECT_TRUE(
+        cluster_->wait_until([&] { return read_state().phase == ScrubPhase::kFinished; }, 60s));
+    return read_state();
   }
 
   RepairReport repair_and_start() {
@@ -167,13 +179,7 @@ TEST_F(SnapshotFsckTest, OnlineToolsPreserveAndIgnoreSnapshots) {
   wait_for_cleanup();
   SimulatedNode& node = get_node(0);
   ClusterFilesystem& filesystem = get_filesystem(0);
-  ASSERT_OK(node.run_task(filesystem.get_scrubber().start_scrub({.repairs = true})));
-  const auto read_scrub_state = [&] {
-    return require_value(node.run_task(filesystem.get_scrubber().read_state()));
-  };
-  ASSERT_TRUE(
-      cluster_->wait_until([&] { return read_scrub_state().phase == ScrubPhase::kFinished; }, 60s));
-  EXPECT_EQ(read_scrub_state().repair_count, 0);
+  EXPECT_EQ(run_scrub().repair_count, 0);
   for (TrimProgress progress{0, 1}; progress.position < progress.end_position;) {
     progress = require_value(node.run_task(filesystem.get_trimmer().trim_from(progress.position)));
   }
@@ -192,6 +198,27 @@ TEST_F(SnapshotFsckTest, OnlineToolsPreserveAndIgnoreSnapshots) {
   const UsageReport usage = require_value(cluster_->get_simulator().run_task(
       process, scan_usage(process.get_environment().loop, *open_disk(), {}, {})));
   EXPECT_EQ(usage.total.inode_count, report.file_count + report.directory_count);
+}
+
+TEST_F(SnapshotFsckTest, OnlineRepairOfADirectoryShowsInNoEarlierSnapshot) {
+  start_cluster();
+  create_files("/directory", 3, "data");
+  record_snapshot("old");
+  ASSERT_OK(get_node(0).rename_file("/directory/0", "/directory/new"));
+  const InodeId id = require_value(get_node(0).get_attributes("/directory")).id;
+  ASSERT_OK(cluster_->stop_all_nodes());
+  damage_record(read_directory_index(id).root.extents.at(0).value);
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_EQ(run_scrub().repair_count, 1);
+  EXPECT_EQ(require_value(get_node(1).list_directory("/directory")).size(), 3);
+  // The damaged bucket had the only link to its copy.
+  EXPECT_EQ(get_error_code(get_node(1).list_directory("/.snapshots/old/directory")), kErrorCorrupt);
+  images_.clear();
+  record_snapshot("repaired");
+  ASSERT_OK(cluster_->stop_all_nodes());
+  EXPECT_THAT(repair_and_start().after.damaged_snapshots, testing::ElementsAre("old"));
+  expect_intact_snapshots(1);
+  expect_no_retained_space();
 }
 
 class SnapshotRepairTest : public SnapshotFsckTest, public testing::WithParamInterface<uint64_t> {
@@ -223,8 +250,15 @@ TEST_P(SnapshotRepairTest, RewritesAndOrphansChangeNoSnapshot) {
     ++inode.fields.parent.generation;
     write_record(id.number, {MetadataType::kInode, 9999, encode_inode(inode.fields, inode.root)});
   }
+  std::string output;
+  if (GetParam() % 2 == 0) {
+    interrupt_repair(*cluster_, generate_below(120), [&output](std::string_view line) {
+      output += line;
+      return Result<>();
+    });
+  }
   const RepairReport report = repair_and_start();
-  EXPECT_THAT(report.to_string(), HasSubstr("changed its parent pointer"));
+  EXPECT_THAT(output + report.to_string(), HasSubstr("changed its parent pointer"));
   EXPECT_THAT(report.after.damaged_snapshots, testing::IsEmpty());
   record_snapshot("repaired");
   change_tree(40);

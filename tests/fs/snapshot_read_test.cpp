@@ -128,6 +128,27 @@ TEST_F(SnapshotReadTest, ReadsWhileAPausedWriterHasTheLocks) {
   get_node(2).set_paused(false);
 }
 
+TEST_F(SnapshotReadTest, SharedDirectoryHasThePublishedTime) {
+  ASSERT_OK(get_node(0).create_directory("/shared"));
+  share_directory("/shared");
+  ASSERT_OK(get_node(1).write_file("/shared/old", "old"));
+  record_snapshot("old");
+  ASSERT_OK(get_node(2).write_file("/shared/new", "new"));
+  expect_intact_snapshots(0);
+}
+
+TEST_F(SnapshotReadTest, KernelMayCacheEntriesExceptThoseOfTheList) {
+  const InodeId id = open_removed_file("data");
+  const InodeId root = require_value(get_node(1).open_file("/.snapshots/old"));
+  ClusterFilesystem& filesystem = get_filesystem(1);
+  EXPECT_TRUE(filesystem.get_entries_stable_time(root));
+  EXPECT_FALSE(filesystem.get_entries_stable_time(kSnapshotListInode));
+  EXPECT_EQ(filesystem.try_reference_file(id.number),
+            require_value(get_node(1).get_attributes(id)));
+  destroy_snapshot("old");
+  EXPECT_FALSE(filesystem.try_reference_file(id.number));
+}
+
 TEST_F(SnapshotReadTest, WalkTakesNoLongerThanInTheLiveTree) {
   for (size_t index = 0; index < 6; ++index) {
     create_files(fmt::format("/{}", index), 200, "data");

@@ -1,7 +1,7 @@
 // Random damage to the metadata, followed by a repair.
-#include "fsck/interrupted_repair.h"
 #include "fsck/sample_volume.h"
 #include "fsck/volume_editor.h"
+#include "sim_cluster/interrupted_repair.h"
 #include "support/probe_counter.h"
 #include "support/required_value.h"
 #include "support/result_matchers.h"

@@ -1,7 +1,7 @@
 // A repair is interrupted at each of its writes, and must still name every file that it changes.
-#include "fsck/interrupted_repair.h"
 #include "fsck/sample_volume.h"
 #include "fsck/volume_editor.h"
+#include "sim_cluster/interrupted_repair.h"
 #include "support/required_value.h"
 #include "support/result_matchers.h"
 

@@ -40,6 +40,11 @@ class LoadingCache {
     co_return value;
   }
 
+  // Returns null on a miss.
+  [[nodiscard]] Pointer find(uint64_t key) const {
+    const auto found = positions_.find(key);
+    return found == positions_.end() ? nullptr : found->second->value;
+  }
   [[nodiscard]] bool contains(uint64_t key) const { return positions_.contains(key); }
   [[nodiscard]] uint64_t get_size() const { return size_; }
 

@@ -200,6 +200,12 @@ Task<Result<LockedSnapshotInode>> SnapshotCache::lock_inode(InodeId id) {
   co_return inode;
 }
 
+std::optional<Attributes> SnapshotCache::find_attributes(RecordNumber number) const {
+  const std::shared_ptr<SnapshotInode> inode = inodes_.find(number);
+  return inode && existing_epochs_.contains(inode->get_epoch()) ? std::optional(inode->attributes)
+                                                                : std::nullopt;
+}
+
 Task<Result<std::shared_ptr<SnapshotInode>>> SnapshotCache::load_inode(RecordNumber number) {
   const Metadata content =
       CO_TRY(co_await read_record(get_snapshot_epoch(number), get_snapshot_record(number)));

@@ -47,6 +47,8 @@ class SnapshotCache : private LockHooks {
   Task<Result<std::shared_ptr<SnapshotInode>>> get_inode(RecordNumber number);  // Under that guard.
   Task<Result<LockedSnapshotInode>> lock_record(RecordNumber number);
   Task<Result<LockedSnapshotInode>> lock_inode(InodeId id);
+  // Returns nothing unless the inode is cached, and its snapshot is known to exist.
+  [[nodiscard]] std::optional<Attributes> find_attributes(RecordNumber number) const;
 
   // Fails with ENOENT if there is no such name.
   Task<Result<BucketEntry>> find_entry(const LockedSnapshotInode& directory, uint64_t hash,

@@ -1,4 +1,4 @@
-#include "fsck/interrupted_repair.h"
+#include "sim_cluster/interrupted_repair.h"
 
 namespace rollfs {
 
