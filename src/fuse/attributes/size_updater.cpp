@@ -358,11 +358,21 @@ Task<> SizeUpdater::store_size(Step step) {
         *thread_id = ::gettid();
         channel.raise_size(step.inode, size);
       });
+  // Its lookup can wait for a directory that a CREATE has locked, and that CREATE for this step.
+  std::shared_ptr<WorkerJob> observation;
   while (!co_await store->wait_until(services_.loop.get_time() + kPollInterval)) {
     if (*thread_id == 0 || find_file(step) == nullptr) {
       continue;
     }
-    const auto cached_size = co_await run_job(WorkerJobKind::kReadCachedAttributes, step.inode);
+    if (!observation) {
+      observation =
+          services_.worker.start_job({WorkerJobKind::kReadCachedAttributes, step.inode}, {});
+    }
+    if (!co_await observation->wait_until(services_.loop.get_time() + kPollInterval)) {
+      continue;
+    }
+    const std::optional<uint64_t> cached_size = get_cached_size(co_await observation->wait());
+    observation.reset();
     if (cached_size ? *cached_size >= size : may_wait_for_page_lock(*thread_id)) {
       break;
     }
