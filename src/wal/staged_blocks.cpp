@@ -9,7 +9,7 @@ constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 }  // namespace
 
 void StagedBlocks::add(BlockNumber first_block, const Buffer& data,
-                       std::span<const uint64_t> block_hashes, uint32_t sector_size) {
+                       std::span<const uint64_t> block_hashes) {
   CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
   CHECK(block_hashes.empty() || block_hashes.size() * kBlockSize == data.size());
   const BlockNumber end_block = first_block + (data.size() / kBlockSize);
@@ -18,17 +18,10 @@ void StagedBlocks::add(BlockNumber first_block, const Buffer& data,
   auto next = runs_.lower_bound(first_block);
   for (; next != runs_.end() && next->first < end_block; next = runs_.erase(next)) {
     size_ -= next->second.data.size();
-    if (is_verifiable_) {
-      add_to_parity(parity_, next->second.data.get_span());  // The second XOR removes it.
-    }
   }
   runs_.emplace_hint(next, first_block, Run{data, {block_hashes.begin(), block_hashes.end()}});
   size_ += data.size();
   is_verifiable_ &= !block_hashes.empty() && size_ <= kMaxHashedBlockCount * kBlockSize;
-  if (is_verifiable_) {
-    parity_.resize(sector_size);
-    add_to_parity(parity_, data.get_span());
-  }
 }
 
 void StagedBlocks::split_run(BlockNumber block) {
@@ -83,13 +76,14 @@ std::vector<DiskWrite> StagedBlocks::take_writes() && {
   return writes;
 }
 
-void StagedBlocks::describe_in(LogEntry& entry) const {
-  if (!is_verifiable_) {
+void StagedBlocks::describe_in(LogEntry& entry, uint32_t sector_size) const {
+  if (!is_verifiable_ || runs_.empty()) {
     return;
   }
-  entry.parity = parity_;
+  entry.parity.resize(sector_size);
   std::vector<HashedBlocks>& ranges = entry.hashed_blocks;
   for (const auto& [first_block, run] : runs_) {
+    add_to_parity(entry.parity, run.data.get_span());
     // Metadata separates the groups, so adjacent ranges always belong to one group.
     if (ranges.empty() || ranges.back().first_block + ranges.back().hashes.size() != first_block) {
       ranges.push_back({.first_block = first_block});

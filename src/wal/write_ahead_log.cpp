@@ -167,7 +167,7 @@ void WriteAheadLog::set_retained(const SectorPtr& sector, bool is_retained) {
 
 void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data,
                                  std::span<const uint64_t> block_hashes) {
-  staged_blocks_.add(first_block, data, block_hashes, superblock_.sector_size);
+  staged_blocks_.add(first_block, data, block_hashes);
   schedule_commit();
 }
 
@@ -343,7 +343,7 @@ bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
   }
   // Without an update, no home could show a replay that the blocks may have been reused.
   if (update_size > 0) {
-    staged_blocks_.describe_in(entry);
+    staged_blocks_.describe_in(entry, superblock_.sector_size);
   }
   const auto fits_ring = [&] {
     const uint64_t size = get_framed_size(get_max_entry_size(entry) + update_size, superblock_);
