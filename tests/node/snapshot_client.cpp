@@ -143,8 +143,11 @@ Task<Result<>> verify_and_destroy_snapshots(Workload& workload, SimulatedNode& n
     names.pop_back();
   }
   // Also removes a snapshot that a failed creator has left incomplete.
-  CO_TRY(co_await create_snapshot(node, "last"));
-  CO_TRY(co_await destroy_snapshot(node, "last"));
+  CO_TRY(co_await create_and_record(workload, node));
+  names = CO_TRY(co_await list_and_check(workload, node));
+  for (const std::string& name : names) {
+    CO_TRY(co_await destroy_and_record(workload, node, name));
+  }
   CO_TRY(co_await wait_for_snapshot_cleanup(node));
   const DeadListIndex index = CO_TRY(co_await read_dead_lists(node));
   if (!index.lists.empty()) {

@@ -36,6 +36,7 @@ constexpr auto kLockTypes = std::to_array<LockTypeDescription>({
     {to_key_type(LockType::kSpace), "space"},
     {to_key_type(LockType::kQuota), "quota"},
     {to_key_type(LockType::kSystemFiles), "system_files"},
+    {to_key_type(LockType::kSnapshots), "snapshots"},
     {to_key_type(LockType::kGroup), "group"},
     {to_key_type(LockType::kGrowth), "growth"},
     {to_key_type(LockType::kExecution), "execution", LockSubject::kInode},
