@@ -69,4 +69,6 @@ target_compile_definitions(mount_test PRIVATE ROLLFS_WIRE_RECORDER="$<TARGET_FIL
 add_previous_release(mount_test 1.2.1)
 add_library(late_worker MODULE mount/late_worker/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_LATE_WORKER="$<TARGET_FILE:late_worker>")
-add_dependencies(mount_test late_worker wire_recorder release_1.2.0)
+add_library(slow_store MODULE mount/slow_store/main.cpp)
+target_compile_definitions(mount_test PRIVATE ROLLFS_SLOW_STORE="$<TARGET_FILE:slow_store>")
+add_dependencies(mount_test late_worker slow_store wire_recorder release_1.2.0)
