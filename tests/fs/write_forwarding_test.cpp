@@ -3,6 +3,7 @@
 #include "filesystem_fixture.h"
 #include "fs/forwarding/forwarding_codec.h"
 #include "fs/volume.h"
+#include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
 namespace {
@@ -255,6 +256,29 @@ TEST_P(WriteForwardingTest, DelayedWriteOfADeadSenderIsNotAppliedAfterItsLease) 
   get_node(sender).set_paused(false);
   finish_appends();
   expect_each_record_once();
+}
+
+TEST_P(WriteForwardingTest, WriteThatWaitsForThePoolOfItsDeadSenderIsNotApplied) {
+  open_shared_file();
+  start_appends(50);
+  finish_appends();
+  SimulatedNode& sender = get_node(senders_.front());
+  const InodeId filler = require_value(sender.create_file("/filler"));
+  const uint64_t size = (get_free_space(server_).block_count - 100) * kBlockSize;
+  ASSERT_OK(sender.run_task(
+      sender.get_mount().change_range(filler, {.size = size, .allocates_space = true})));
+  ASSERT_OK(sender.write_file("/other", "data"));
+  const ProbeCounter probes;
+  calls_.emplace_back(sender, append_records(senders_.front(), 1));
+  cluster_->advance_clock(300us);
+  calls_.clear();
+  kill_node(senders_.front());
+  cluster_->advance_clock(2s);
+  ASSERT_OK(end_quarantine(get_node(server_)));
+  cluster_->advance_clock(5s);
+  EXPECT_EQ(probes.get_count("fs.write_expired_during_wait"), 1);
+  EXPECT_EQ(require_value(get_node(server_).get_attributes(id_)).size,
+            records_.size() * kRecordSize);
 }
 
 TEST_P(WriteForwardingFaultTest, AppendsApplyOnceIfTheServerIsKilled) {

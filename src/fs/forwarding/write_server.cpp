@@ -365,7 +365,9 @@ Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
   Bytes data;
   std::vector<WriteRequestId> ids;
   std::optional<SlotIndex> previous_slot = inode.forwarding_slot;
+  TimePoint deadline = TimePoint::max();  // It can pass during a wait for space.
   for (PendingWrite& write : run) {
+    deadline = std::min(deadline, write.request.deadline);
     append_bytes(data, write.request.data);
     ids.push_back(write.request.id);
     write.is_contended = std::exchange(previous_slot, write.sender.slot) != write.sender.slot;
@@ -375,7 +377,8 @@ Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
   const WriteRequest& first = run.front().request;
   CO_TRY(co_await services_.files.stage_write(
       inode, first.offset, data,
-      {.is_append = first.is_append, .clears_privileges = first.clears_privileges}));
+      {.is_append = first.is_append, .clears_privileges = first.clears_privileges}, nullptr,
+      deadline));
   receipts.add_receipts(receipt_inode, ids);
   record_applied_writes(inode.get_id(), ids);
   inode.forwarding_slot = previous_slot;

@@ -163,7 +163,8 @@ void FileData::insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer da
 // stays in the cache if no crash can expose the file. Other data joins the running transaction.
 Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer data,
                                     SpacePriority priority,
-                                    std::optional<InPlaceOverwrite>* overwrite) {
+                                    std::optional<InPlaceOverwrite>* overwrite,
+                                    std::optional<TimePoint> deadline) {
   const uint64_t end_block = first_block + (data.size() / kBlockSize);
   bool stays_in_cache =
       overwrite != nullptr && is_private(inode) && can_cache_data(inode, data.size());
@@ -209,7 +210,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   }
   if (has_ample_space && !result && space_.is_probably_full()) {
     quota = {};
-    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite,
+                                  deadline);
   }
   if (overwrite != nullptr && !result && result.error().code == ENOSPC &&
       !volume_.superblock.has_shared_blocks) {
@@ -222,14 +224,20 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     result = Reservation();
     CO_TRY(co_await write_back(inode));
     quota = {};
-    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite,
+                                  deadline);
   }
   if (result && count_unreserved_holes(inode, layout) > growth_count) {
     result = Reservation();  // release_blocks() has run during the wait.
     quota = {};
-    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite);
+    co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite,
+                                  deadline);
   }
   Reservation reservation = CO_TRY(std::move(result));
+  if (deadline && volume_.get_loop().get_time() >= *deadline) {
+    count_probe("fs.write_expired_during_wait");
+    co_return make_error(ETIMEDOUT);
+  }
   reservation.merge(take_reserved_holes(inode, layout));
   if (stays_in_cache) {
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));

@@ -356,7 +356,8 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
 
 Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan data,
                                          WriteOptions options,
-                                         std::optional<InPlaceOverwrite>* overwrite) {
+                                         std::optional<InPlaceOverwrite>* overwrite,
+                                         std::optional<TimePoint> deadline) {
   CO_TRY(inode.check_writable());
   if (options.is_append) {
     offset = inode.get_fields().size;
@@ -393,7 +394,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   }
   const uint64_t first_block = offset / kBlockSize;
   Result<> result =
-      co_await put_blocks(inode, first_block, blocks, SpacePriority::kGrowth, overwrite);
+      co_await put_blocks(inode, first_block, blocks, SpacePriority::kGrowth, overwrite, deadline);
   // A store has been executed already, and its block can have been retained since reserve_range().
   if (!result && result.error().code == ENOSPC && options.is_store &&
       !volume_.snapshots.epochs.empty()) {

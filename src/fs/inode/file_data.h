@@ -90,9 +90,11 @@ class FileData : private LockHooks {
   Task<Result<>> prepare_data_change(const LockedInode& inode);
   // Changes the file in its last step, so the caller can change other objects atomically with it.
   // Returns false if the write has no effect. On a full volume it fails with ENOSPC, unless it can
-  // set `overwrite`, which the caller then passes to finish_overwrite().
+  // set `overwrite`, which the caller then passes to finish_overwrite(). Without that, it fails
+  // with ETIMEDOUT if its last step would follow `deadline`.
   Task<Result<bool>> stage_write(Inode& inode, uint64_t offset, ByteSpan data, WriteOptions options,
-                                 std::optional<InPlaceOverwrite>* overwrite = nullptr);
+                                 std::optional<InPlaceOverwrite>* overwrite = nullptr,
+                                 std::optional<TimePoint> deadline = {});
   Task<Result<>> finish_overwrite(Inode& inode, InPlaceOverwrite overwrite);
   // Sets blocks aside, in memory, for the holes among the file blocks [begin, end). Until
   // release_blocks(), which must precede the loss of the lock, write() to them has no ENOSPC.
@@ -158,7 +160,8 @@ class FileData : private LockHooks {
   void insert_dirty_blocks(Inode& inode, uint64_t first_block, Buffer data,
                            Reservation reservation);
   Task<Result<>> put_blocks(Inode& inode, uint64_t first_block, Buffer data, SpacePriority priority,
-                            std::optional<InPlaceOverwrite>* overwrite = nullptr);
+                            std::optional<InPlaceOverwrite>* overwrite = nullptr,
+                            std::optional<TimePoint> deadline = {});
   Task<Result<InPlaceOverwrite>> overwrite_on_full_volume(Inode& inode, uint64_t first_block,
                                                           Buffer data);
   Task<Result<>> move_blocks_back(Inode& inode, std::vector<InPlaceOverwrite::Part> parts);
