@@ -213,13 +213,8 @@ void WalkPrefetcher::start_load(ListedInode entry, WalkKind kind, int64_t window
 }
 
 Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t window) {
-  if (is_snapshot_inode(entry.id)) {
-    std::ignore = co_await load_snapshot_inode(entry.id, kind, window);
-    loading_files_.erase(entry.id.number);
-    co_return;
-  }
   const RecordNumber number = entry.id.number;
-  if (!inodes_.contains(number)) {
+  if (!is_snapshot_number(number) && !inodes_.contains(number)) {
     count_probe("fs.entry_prefetched");
     LockRanges& ranges = volume_.locks.get_ranges();
     ranges.request_range(number);
@@ -227,8 +222,12 @@ Task<> WalkPrefetcher::load_entry(ListedInode entry, WalkKind kind, int64_t wind
     volume_.locks.prefetch(make_lock_name(LockType::kOpen, number), LockMode::kProtectedRead);
   }
   // The entry may have been removed. Any other failure recurs in the call, which reports it.
-  std::ignore = co_await (entry.is_directory ? load_directory(entry.id, kind, window)
-                                             : load_file(entry.id, kind));
+  if (is_snapshot_number(number)) {
+    std::ignore = co_await load_snapshot_inode(entry.id, kind, window);
+  } else {
+    std::ignore = co_await (entry.is_directory ? load_directory(entry.id, kind, window)
+                                               : load_file(entry.id, kind));
+  }
   if (loading_files_.erase(number) > 0) {
     file_loaded_.notify_all();
   }
