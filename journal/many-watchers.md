@@ -43,5 +43,9 @@ The costs now grow with the node count:
 
 - The main job reopens a log for each append, so it has few watchers and should gain nothing. An append without the lock in EX inspects its caller in `/proc`.
 - Watchers with `O_RDWR` lower their sizes in turn, because each takes the lock in EX.
-- The master scans all holders at each release.
-- Each node with overdue calls scans the logs of all failed nodes. SCSI fencing preempts itself once per victim, and N NVMe hosts join with N^2 commands.
+- The master scans all holders for each message. In `LockBenchmark.DISABLED_RevokesALockOfAllNodes` with up to 2,000 holders, that is a sixth to a quarter of about 100 us
+  per holder, and less than one of its four messages costs on a socket. Counts per mode were therefore not built.
+- On disk format 1, SCSI fencing preempts itself once per victim. Format 2 needs no such preemption.
+
+A node with overdue calls now reads one failed log per 10 s instead of all. An NVMe host compares the host identifiers in the reservation report, instead of trying each key.
+That follows the sources of the Linux and SPDK targets, and has run only against a mock. [A run of 1,000 nodes](separate-machines.md#a-collapse-without-a-fault) found larger costs than any of these.

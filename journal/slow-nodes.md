@@ -42,6 +42,10 @@ The plan was for each operation to record whether it waits for a peer, the disk 
 Sampling needs neither: at an instant at which the whole node awaits nothing, every open obligation is its own fault. The price is that a node that is busy at nearly every instant is not found.
 With only the limit of a quarter idle samples, a stopped worker was found beside 75 scratch files/s on its node, but in one run not beside 250. Hence the lower limit after 22 s.
 
+A chaos run then had a node whose event loop was blocked for 3 s at a time, and which left size updates unanswered for 4 minutes. It was never idle, and each of those
+3 s counted as one sample of 97 ms. A sample in which the loop has used CPU time now counts in full, and after 22 s only the disk excuses a holder.
+With one eviction per minute, a second stuck node held its waiters for 78 s by the timeouts. Two at once now take under 24 s in the simulator.
+
 A stuck node's other calls soon wait for its own waiters, which would excuse it. So reports name the locks, and the coordinator looks for a closed cycle. The lock order picks the root,
 unless the cycle passes through the kernel: then a waiter can be evicted first, and the root a minute later.
 
