@@ -1,5 +1,7 @@
 // Files that are read under range locks, against writers, failures and version changes.
+#include "base/work_counters.h"
 #include "fs/filesystem_fixture.h"
+#include "fs/volume.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -8,6 +10,10 @@ namespace {
 constexpr size_t kFileCount = 256;
 
 std::string get_path(size_t index) { return fmt::format("/assets/{}", index); }
+
+uint64_t count_messages(LockType type) {
+  return get_work_counters().lock_messages.at(static_cast<uint8_t>(type));
+}
 
 class RangeLockTest : public SeededFilesystemTest {
  protected:
@@ -51,6 +57,68 @@ TEST_P(RangeLockTest, ReaderOfOldFilesNeedsFewMessagesAndOneReadPerRange) {
   expect_content(2, "first");
   EXPECT_LT(count_lock_messages() - message_count, 2 * kFileCount);  // Single locks take over 4.
   EXPECT_THAT(probes.get_count("fs.range_read"), testing::AllOf(testing::Ge(7), testing::Le(10)));
+}
+
+TEST_P(RangeLockTest, FirstLookupInAnOldDirectoryLocksOnlyTheRange) {
+  create_files();
+  read_under_ranges();
+  ASSERT_OK(get_node(2).get_attributes(get_path(0)));
+  cluster_->advance_clock(2s);
+  const uint64_t message_count = count_messages(LockType::kInode);
+  ASSERT_OK(get_node(2).get_attributes(get_path(kFileCount / 4)));
+  EXPECT_EQ(count_messages(LockType::kInode), message_count);
+}
+
+class DirectoryRangeTest : public RangeLockTest {
+ protected:
+  // Node 1 makes the writer give up the ranges, under which node 2 then reads the path.
+  void read_deep_path() {
+    start_cluster({.seed = GetParam()});
+    for (const char* path : {"/a", "/a/b", "/a/b/c", "/a/b/c/d", "/a/b/c/d/e"}) {
+      ASSERT_OK(get_node(0).create_directory(path));
+    }
+    for (const size_t node_index : {1, 2}) {
+      cluster_->advance_clock(5s);
+      index_message_count_ = count_messages(LockType::kDirectoryIndex);
+      ASSERT_OK(get_node(node_index).open_file("/a/b/c"));
+      ASSERT_EQ(get_error_code(get_node(node_index).get_attributes("/a/b/c/d/e/file")), ENOENT);
+      index_message_count_ = count_messages(LockType::kDirectoryIndex) - index_message_count_;
+    }
+  }
+
+  // Node 2 has a reference to "c", and none to "e".
+  void change_and_verify_path() {
+    ASSERT_OK(get_node(0).write_file("/a/b/c/d/e/file", "data"));
+    EXPECT_EQ(get_node(2).read_file("/a/b/c/d/e/file"), "data");
+    ASSERT_OK(get_node(0).rename_file("/a/b/c/d", "/a/b/c/renamed"));
+    ASSERT_OK(get_node(0).rename_file("/a/b/c", "/a/moved"));
+    EXPECT_EQ(get_error_code(get_node(2).get_attributes("/a/b/c")), ENOENT);
+    EXPECT_EQ(get_node(2).read_file("/a/moved/renamed/e/file"), "data");
+  }
+
+  uint64_t index_message_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DirectoryRangeTest, testing::Range<uint64_t>(1, 4));
+
+TEST_P(DirectoryRangeTest, ReaderNeedsNoIndexLockAndSeesLaterChanges) {
+  read_deep_path();
+  EXPECT_LE(index_message_count_, 2);  // For the root directory.
+  EXPECT_GE(probes_.get_count("fs.directory_read_with_range"), 4);
+  change_and_verify_path();
+}
+
+TEST_P(DirectoryRangeTest, ReaderSeesChangesAfterItsUpgrade) {
+  read_deep_path();
+  ASSERT_OK(get_node(2).upgrade());
+  change_and_verify_path();
+}
+
+TEST_P(DirectoryRangeTest, NoDirectoryLockIsImpliedInFormat1) {
+  use_format_1();
+  read_deep_path();
+  EXPECT_EQ(probes_.get_count("fs.directory_read_with_range"), 0);
+  change_and_verify_path();
 }
 
 TEST_P(RangeLockTest, QuietWriterKeepsNoOwnershipOfAListedTree) {

@@ -1,5 +1,7 @@
 // The prefetch ahead of programs that walk a tree that another node wrote.
 #include "fs/filesystem_fixture.h"
+#include "node/incarnation.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -62,6 +64,32 @@ TEST_F(TreeWalkTest, StatFindsItsInodesLoadedAndLoadsNoData) {
       walk_tree([&](InodeId parent, const DirectoryEntry& file) { look_up_entry(parent, file); });
   EXPECT_LT(stall_count, kDirectoryCount);
   EXPECT_EQ(get_node(1).get_status().filesystem.cached_data_size, 0);
+}
+
+TEST_F(TreeWalkTest, ListingSuppliesFilesOnlyAfterLookupsAndUnderTheirLocks) {
+  Filesystem& filesystem = get_node(1).get_daemon().find_incarnation()->get_filesystem();
+  const auto load_files = [&](InodeId directory) {
+    return require_value(get_node(1).run_task(
+        then(filesystem.load_listed_files(directory, list_entries(directory).back().next_cookie),
+             [](bool has_files) { return Result<bool>(has_files); })));
+  };
+  list_entries(kRootInode);
+  const InodeId first_directory = look_up_entry(kRootInode, {"0"});
+  EXPECT_FALSE(load_files(first_directory));
+  for (const DirectoryEntry& entry : list_entries(first_directory)) {
+    look_up_entry(first_directory, entry);
+  }
+  const InodeId directory = look_up_entry(kRootInode, {"1"});
+  ASSERT_TRUE(load_files(directory));
+  ASSERT_OK(get_node(0).write_file("/1/0", "changed"));
+  for (const DirectoryEntry& entry : list_entries(directory)) {
+    const std::optional<Attributes> attributes = filesystem.try_reference_file(entry.inode_number);
+    ASSERT_EQ(attributes.has_value(), entry.name != "0") << entry.name;
+    if (attributes) {
+      EXPECT_EQ(attributes->size, kBlockSize);
+      filesystem.drop_references(attributes->id, 1);
+    }
+  }
 }
 
 TEST_F(TreeWalkTest, ReadFindsItsDataLoaded) {

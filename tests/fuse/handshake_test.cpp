@@ -16,6 +16,17 @@ TEST(HandshakeTest, EnablesNoKernelCacheThatBreaksCoherence) {
   EXPECT_EQ(reply->flags2, 0);
 }
 
+TEST(HandshakeTest, ChoosesCachesByTheKernelAndTheMountAndAcceptsThemInAHandover) {
+  constexpr fuse_init_in kNewOffer{
+      .major = 7, .minor = 39, .flags = UINT32_MAX, .flags2 = UINT32_MAX};
+  EXPECT_EQ(choose_cache_flags(kOffer, /*updates_access_times=*/false), FUSE_CACHE_SYMLINKS);
+  EXPECT_EQ(choose_cache_flags(kNewOffer, /*updates_access_times=*/true) & ~FUSE_READDIRPLUS_AUTO,
+            FUSE_DO_READDIRPLUS);
+  const uint32_t flags = negotiate_protocol(kNewOffer, /*has_acls=*/false).value().flags |
+                         choose_cache_flags(kNewOffer, /*updates_access_times=*/false);
+  EXPECT_OK(check_inherited_protocol({.flags = flags}));
+}
+
 TEST(HandshakeTest, AllowsSharedMappingsOnlyIfTheKernelOffersThem) {
   EXPECT_FALSE(supports_shared_mappings(kOffer));
   const Result<fuse_init_out> reply = negotiate_protocol(

@@ -85,6 +85,12 @@ Task<Result<Entry>> NameResolver::resolve_unlocked_entry(InodeId parent, FoundEn
   prefetcher_.record_lookup(parent.number, {found.id, S_ISDIR(found.file_type)});
   if (S_ISDIR(found.file_type) && !directories_.find(found.id.number)) {
     co_await directories_.preload(found.id);
+    // The reference finds its lock cached, and the inode does not show changes of the entries.
+    if (const std::shared_ptr<Inode> inode = inodes_.find(found.id.number);
+        inode && directories_.get_entries_stable_time(found.id) &&
+        directories_.estimate_entries_age(found.id) >= 2 * RangeReader::kMinAge) {
+      inodes_.get_range_reader().record_miss(found.id.number, inode->get_fields());
+    }
   }
   const bool is_first_lookup = !references_.find(found.id.number);
   Result<InodeReference> reference = co_await references_.acquire(found.id);
@@ -256,15 +262,17 @@ Task<Result<std::vector<DirectoryEntry>>> NameResolver::read_directory(InodeId i
                                                                        size_t max_count) {
   const LockedDirectory directory = CO_TRY(co_await lock_for_listing(id, cookie));
   ListingBuilder listing(cookie, max_count, prefetcher_.get_lookahead_count(id.number));
+  RecordNumber parent_number = 0;
   if (cookie < ListingBuilder::kDotDotCookie) {
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
-    listing.add_dot_entries(id.number, fields.parent.number);
+    parent_number = fields.parent.number;
+    listing.add_dot_entries(id.number, parent_number);
   }
   const std::function<bool(const Bucket&)> collect_entries = [&listing](const Bucket& bucket) {
     return listing.add_entries(bucket.get_entries());
   };
   CO_TRY(co_await directories_.visit_buckets(directory, listing.get_first_key(), collect_entries));
-  prefetcher_.record_listing(id.number, cookie == 0, listing.get_listed_inodes());
+  prefetcher_.record_listing(id.number, cookie == 0, listing.get_listed_inodes(), parent_number);
   co_return listing.take_entries();
 }
 

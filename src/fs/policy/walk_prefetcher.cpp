@@ -54,10 +54,14 @@ void WalkPrefetcher::erase_listings(const std::function<bool(const Listing&)>& i
 }
 
 void WalkPrefetcher::record_listing(RecordNumber directory, bool is_first_part,
-                                    const std::vector<ListedInode>& entries) {
+                                    const std::vector<ListedInode>& entries,
+                                    RecordNumber parent_number) {
   if (is_first_part) {
-    const auto parent = std::ranges::find(
-        listings_, directory, [](const Listing& listing) { return listing.last_id.number; });
+    // No lookup precedes the listing if the kernel has cached the name of `directory`.
+    const auto parent = std::ranges::find_if(listings_, [&](const Listing& listing) {
+      return listing.last_id.number == directory ||
+             (listing.directory == parent_number && listing.walk == listings_.front().walk);
+    });
     Listing started{.directory = directory};
     if (parent == listings_.end()) {
       started.walk = std::make_shared<WalkDetector>();

@@ -31,9 +31,10 @@ class WalkPrefetcher {
         snapshots_(snapshots),
         tasks_(volume.get_loop()) {}
 
-  // `entries` are the next ones that a listing of `directory` returned.
+  // `entries` are the next ones that a listing of `directory` returned. `parent_number` is 0 if
+  // unknown.
   void record_listing(RecordNumber directory, bool is_first_part,
-                      const std::vector<ListedInode>& entries);
+                      const std::vector<ListedInode>& entries, RecordNumber parent_number = 0);
   // Returns how many entries record_listing() should get, even if the program has asked for fewer.
   size_t get_lookahead_count(RecordNumber directory);
   // As in Filesystem. The program then makes no lookup of those files, which count as *supplied*.

@@ -59,8 +59,9 @@ void EntryCachePolicy::record_lookup_revocation(DirectoryUsage& parent) {
 }
 
 bool EntryCachePolicy::may_cache_subdirectory(const DirectoryUsage& parent, bool is_traversed,
-                                              TimePoint now) {
-  return now >= parent.subdirectory_suspension_end && (is_traversed || now >= parent.listing_end);
+                                              TimePoint now, Duration age) {
+  return now >= parent.subdirectory_suspension_end &&
+         (is_traversed || now >= parent.listing_end || age >= kListingDuration);
 }
 
 void EntryCachePolicy::record_listing(DirectoryUsage& parent, TimePoint now) {

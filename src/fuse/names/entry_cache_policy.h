@@ -43,8 +43,8 @@ class EntryCachePolicy {
 
   // True if the kernel may cache the name of a subdirectory of `parent`. `is_traversed` if a name
   // in that subdirectory has been looked up.
-  static bool may_cache_subdirectory(const DirectoryUsage& parent, bool is_traversed,
-                                     TimePoint now);
+  static bool may_cache_subdirectory(const DirectoryUsage& parent, bool is_traversed, TimePoint now,
+                                     Duration age = 0s);
   static void record_listing(DirectoryUsage& parent, TimePoint now);
   // Call when another node locks the whole of `parent`, as it does to rename a subdirectory.
   static void record_remote_change(DirectoryUsage& parent, TimePoint now);

@@ -50,7 +50,7 @@ KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
       table_(table),
       pause_guard_(std::move(pause_guard)),
       replies_(loop, channel, workers,
-               [this](TrackedReply reply) { record_processed_reply(std::move(reply)); }),
+               [this](const TrackedReply& reply) { record_processed_reply(reply); }),
       names_(loop, channel, workers, table, replies_,
              [this](KernelInodeId inode) { invalidate_attributes(inode); }),
       pins_(loop, channel, workers, table,
@@ -80,11 +80,12 @@ void KernelMetadataCache::record_listing(KernelInodeId directory) {
   EntryCachePolicy::record_listing(get_usage(directory), loop_.get_time());
 }
 
-bool KernelMetadataCache::may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory) {
+bool KernelMetadataCache::may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory,
+                                                 Duration age) {
   const bool is_traversed =
       get_state(subdirectory).directory && get_usage(subdirectory).has_lookups;
-  return EntryCachePolicy::may_cache_subdirectory(get_usage(parent), is_traversed,
-                                                  loop_.get_time());
+  return EntryCachePolicy::may_cache_subdirectory(get_usage(parent), is_traversed, loop_.get_time(),
+                                                  age);
 }
 
 Duration KernelMetadataCache::choose_new_file_duration(KernelInodeId parent) {
@@ -272,7 +273,7 @@ void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
   pause_guard_->begin_send(entry->entry_valid_nsec, &entry->attr_valid_nsec);
 }
 
-void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
+void KernelMetadataCache::record_processed_reply(const TrackedReply& reply) {
   const TimePoint now = loop_.get_time();
   MetadataState& state = get_state(reply.inode);
   if (reply.has_attributes) {
@@ -296,7 +297,7 @@ void KernelMetadataCache::record_processed_reply(TrackedReply reply) {
     cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
   }
   if (reply.name_timeout > 0s) {
-    names_.record_cached_name(std::move(reply));
+    names_.record_cached_name(reply);
   }
 }
 

@@ -26,12 +26,11 @@ class KernelMetadataCache {
   NamePins& get_name_pins() { return pins_; }
   void enable_name_expiry() { names_.enable_expiry(); }
 
-  // See EntryCachePolicy.
+  // See EntryCachePolicy. `age` is the result of Operations::get_entries_age().
   void record_scratch_file(KernelInodeId parent, bool was_looked_up);
   void record_listing(KernelInodeId directory);
-  bool may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory);
+  bool may_cache_subdirectory(KernelInodeId parent, KernelInodeId subdirectory, Duration age);
   Duration choose_new_file_duration(KernelInodeId parent);
-  // `age` is the result of Operations::get_entries_age().
   Duration choose_lookup_duration(KernelInodeId parent, Duration age);
   // For a READDIRPLUS.
   bool may_cache_listing(const Request& request, Duration age);
@@ -102,7 +101,7 @@ class KernelMetadataCache {
   void record_attribute_timeout(KernelInodeId inode, uint32_t invalidation_count, Duration timeout);
   void choose_timeouts(const Request& request, Reply& reply, TimePoint lease_expiry,
                        TrackedReply& tracked);
-  void record_processed_reply(TrackedReply reply);
+  void record_processed_reply(const TrackedReply& reply);
   void record_invalidation(MetadataState& state);
   // Returns the replies with an attribute timeout from which the kernel may yet create `inode`.
   [[nodiscard]] std::vector<TrackedReply> list_entry_replies(KernelInodeId inode) const;

@@ -78,7 +78,7 @@ Task<> NameRevoker::revoke_absent_names() {
   return revocations_.join();
 }
 
-void NameRevoker::record_cached_name(TrackedReply reply) {
+void NameRevoker::record_cached_name(const TrackedReply& reply) {
   const TimePoint now = loop_.get_time();
   if (reply.name_timeout == kAbsentNameTimeout) {
     if (now > reply.send_time + kExpectedProcessingDelay && !try_add_absent_name(reply.name)) {

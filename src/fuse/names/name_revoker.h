@@ -33,7 +33,7 @@ class NameRevoker {
   // Returns when no name has kAbsentNameTimeout. No reply may give it meanwhile.
   Task<> revoke_absent_names();
   // Call when the kernel has processed `reply`, which has a name timeout.
-  void record_cached_name(TrackedReply reply);
+  void record_cached_name(const TrackedReply& reply);
   // Call before the reply to a rename, with which the kernel moves the timeout of a name of
   // `inode`, which is 0 if the table lacks that name.
   void record_rename(uint32_t thread_id, KernelInodeId inode, KernelInodeId source_parent,

@@ -20,7 +20,8 @@ bool AccessTimeUpdater::is_access(const Request& request) const {
     return false;
   }
   const uint32_t opcode = request.header.opcode;
-  if (opcode == FUSE_READ || (opcode == FUSE_READDIR && (mount_flags_ & MS_NODIRATIME) == 0)) {
+  const bool is_listing = opcode == FUSE_READDIR || opcode == FUSE_READDIRPLUS;
+  if (opcode == FUSE_READ || (is_listing && (mount_flags_ & MS_NODIRATIME) == 0)) {
     return (request.get_argument<fuse_read_in>().flags & O_NOATIME) == 0;
   }
   return opcode == FUSE_READLINK || opcode == FUSE_COPY_FILE_RANGE;

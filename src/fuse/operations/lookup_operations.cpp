@@ -114,8 +114,8 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
   if (entry && !S_ISDIR(entry->attributes.mode)) {
     link_retries_.record_lookup(request.header.pid, parent, name, *id);
   }
-  const Duration name_duration = metadata_cache_.choose_lookup_duration(
-      request.header.nodeid, get_entries_age(parent, start_time));
+  const Duration age = get_entries_age(parent, start_time);
+  const Duration name_duration = metadata_cache_.choose_lookup_duration(request.header.nodeid, age);
   if (!entry) {
     get_lock_queue(request).record_acquisition(request.header.pid, start_time);
     resolved_names_.record_lookup(request.header.pid, full_name, 0);
@@ -135,7 +135,8 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     }
   } else if (pins.record_actual_name(entry->attributes.id, full_name) ||
              resolved_names_.has_displaced_inodes(full_name) ||
-             !metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode)) {
+             !metadata_cache_.may_cache_subdirectory(request.header.nodeid, request.entry_inode,
+                                                     age)) {
     reply.max_name_duration = 0s;
   }
   if (S_ISDIR(entry->attributes.mode) && pins.find_pin(entry->attributes.id) == nullptr) {

@@ -65,11 +65,12 @@ Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acl
 // ReplyTracker needs FUSE_EXPIRE_ONLY for a listing. With FUSE_READDIRPLUS_AUTO, a program such as
 // `du`, which reads all names first, gets the inodes of only one reply. Without it, a listing takes
 // five times the requests, which is too many while a reply has only one page.
-uint32_t choose_cache_flags(const fuse_init_in& offer) {
-  if (!supports_name_expiry(offer)) {
-    return offer.flags & FUSE_CACHE_SYMLINKS;
+uint32_t choose_cache_flags(const fuse_init_in& offer, bool updates_access_times) {
+  uint32_t flags = updates_access_times ? 0 : FUSE_CACHE_SYMLINKS;
+  if (supports_name_expiry(offer)) {
+    flags |= FUSE_DO_READDIRPLUS | (is_kernel_at_least("6.16") ? 0 : FUSE_READDIRPLUS_AUTO);
   }
-  return offer.flags & kCacheFlags & ~(is_kernel_at_least("6.16") ? FUSE_READDIRPLUS_AUTO : 0U);
+  return flags & offer.flags;
 }
 
 Result<> check_inherited_protocol(const KernelProtocol& protocol) {

@@ -1,5 +1,7 @@
 #include "fuse/protocol/init_responder.h"
 
+#include <sys/mount.h>
+
 #include "base/log.h"
 #include "fs/filesystem.h"
 
@@ -11,7 +13,7 @@ Result<> InitResponder::accept_request(const Request& request) {
   return {};
 }
 
-void InitResponder::send_reply(const Filesystem& filesystem) {
+void InitResponder::send_reply(const Filesystem& filesystem, uint64_t mount_flags) {
   if (!pending_init_) {
     return;
   }
@@ -24,7 +26,9 @@ void InitResponder::send_reply(const Filesystem& filesystem) {
           "6.6)");
     }
     if (filesystem.has_format_2()) {  // Else a live return to release 1.2.1 must stay possible.
-      reply->flags |= choose_cache_flags(pending_init_->offer);
+      reply->flags |= choose_cache_flags(
+          pending_init_->offer,
+          /*updates_access_times=*/(mount_flags & (MS_NOATIME | MS_RDONLY)) == 0);
     }
     protocol_ = {reply->minor, reply->flags, reply->flags2, reply->max_write};
     channel_.send_reply(pending_init_->request_id, as_message(*reply));

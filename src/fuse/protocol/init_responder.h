@@ -18,7 +18,7 @@ class InitResponder {
   // Fails if the kernel is unsuitable for any volume, so that the node does not join.
   Result<> accept_request(const Request& request);
   // Does nothing unless a request is pending.
-  void send_reply(const Filesystem& filesystem);
+  void send_reply(const Filesystem& filesystem, uint64_t mount_flags);
 
   // Returns nothing before the reply.
   [[nodiscard]] std::optional<KernelProtocol> get_protocol() const { return protocol_; }

@@ -88,7 +88,7 @@ Result<> KernelSession::handle_session_request(const Request& request) {
         metadata_cache_.enable_name_expiry();
       }
       if (filesystem_ != nullptr) {
-        init_responder_.send_reply(*filesystem_);
+        init_responder_.send_reply(*filesystem_, options_.mount_flags);
       }
       break;
     case FUSE_FORGET:

@@ -7,7 +7,7 @@ namespace rollfs {
 Task<> KernelSession::attach_filesystem(Filesystem& filesystem) {
   set_filesystem(filesystem);
   const bool is_rejoin = get_protocol().has_value();
-  init_responder_.send_reply(filesystem);
+  init_responder_.send_reply(filesystem, options_.mount_flags);
   co_await references_.restore_references();
   if (filesystem_ != nullptr) {  // Else the session has stopped meanwhile.
     store_errors_.clear_losses_of_freed_files();
