@@ -161,6 +161,9 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
+- Under a [snapshot](snapshot-retention.md) on a full volume, stores to mapped pages beyond the reserve are lost with an error. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
+  meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
+- The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and fails `snapshot diff` until an offline repair. One node at a time frees that space, at about 5,000 files/s.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
