@@ -69,6 +69,12 @@ class OpenFileTest : public SeededFilesystemTest {
     co_return {};
   }
 
+  // Leaves node `index` with every lock that a later write needs. An empty file needs fewer.
+  void write_first_record(size_t index) {
+    ASSERT_OK(get_node(index).append_data(id_, kRecord));
+    ASSERT_OK(get_node(index).write_data(id_, 0, kRecord));
+  }
+
   void finish_calls() {
     for (PendingCall<void>& call : calls_) {
       EXPECT_OK(call.wait_for_result());
@@ -293,7 +299,7 @@ TEST_P(OpenFileTest, WatcherReadsTheSizeThatAFailedWriterHasCommitted) {
   const size_t writer = clients_[0];
   const size_t reader = clients_[1];
   ASSERT_OK(open_descriptor(reader, kRead));
-  ASSERT_OK(get_node(writer).append_data(id_, kRecord));
+  write_first_record(writer);
   cluster_->set_links_blocked({writer}, {reader}, true);
   calls_.emplace_back(get_node(writer), get_mount(writer).write(id_, 10, as_bytes(kRecord), {}));
   cluster_->advance_clock(100ms);
@@ -307,7 +313,7 @@ TEST_P(OpenFileTest, WriterDropsItsCachedAttributesBeforeItWaitsForAWatcher) {
   create_shared_file();
   const size_t writer = clients_[0];
   ASSERT_OK(open_descriptor(clients_[1], kRead));
-  ASSERT_OK(get_node(writer).append_data(id_, kRecord));
+  write_first_record(writer);
   cluster_->set_links_blocked({writer}, {clients_[1]}, true);
   std::vector<InodeId>& invalidations =
       get_mount(writer).get_kernel_cache_calls().invalidated_attributes;

@@ -1,7 +1,9 @@
 // A mount whose daemon is killed, and replaced by its supervisor.
+#include <linux/kcmp.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -56,10 +58,13 @@ class DaemonCrashTest : public ClusterFixture {
   }
 
   // Returns 0 if the daemon of node 1 has only its main thread.
+  // Returns one that shares the descriptors of the daemon.
   [[nodiscard]] pid_t find_worker_thread() const {
     const auto process_id = get_status(1).at("pid").get<pid_t>();
     for (const std::string& name : list_directory(fmt::format("/proc/{}/task", process_id))) {
-      if (const pid_t thread_id = std::stoi(name); thread_id != process_id) {
+      if (const pid_t thread_id = std::stoi(name);
+          thread_id != process_id &&
+          ::syscall(SYS_kcmp, process_id, thread_id, KCMP_FILES, 0, 0) == 0) {
         return thread_id;
       }
     }
