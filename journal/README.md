@@ -65,6 +65,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [open-file-sizes](open-file-sizes.md): Watchers keep the kernel's cached size current, and `ETXTBSY`
 - [coherent-mappings](coherent-mappings.md): One node at a time has writable pages of a file
 - [cached-size](cached-size.md): One state machine for the cached size, and the inode lock without a lease
+- [deferred-writes](deferred-writes.md): `durability=close`, the block size of new files, and writers of one file
 - [recorded-losses](recorded-losses.md): The write intent, the descendants of a lost lock's holder, and hole punches under a mapping
 - [mapped-reads](mapped-reads.md): AIO and io_uring reads into a mapping, and why other mounts cannot be covered
 - [shared-mappings](shared-mappings.md): The replaced design of 1.1, and reads into a mapping

@@ -17,6 +17,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Lost or misplaced data
 
+- With `durability=close`, a lost file of size 0 gives no error to a program that does not read it, such as `tar`. No command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
   [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
 - On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
@@ -233,6 +234,9 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Budgets and rates
 
+- [Writers](deferred-writes.md): with `durability=close`, sequential writes reach 0.89 GB/s of 1.5, and `rsync` of small files gains nothing, since it sets attributes after the `close`.
+  By default, the writers of one file on one node take a commit each, so 12 on 3 nodes take 5.8 times as long as with a file each, against 2. A write above 512 KiB moves the lock, and one of 64 KiB takes four disk commands.
+- A `stat` on another node makes later overwrites of a deferring file's data wait for their commits.
 - One node makes about 650 scratch files/s in a shared directory, against 400 before on the same kind of machine and a target of 1,100. No [protocol floor](name-path.md#floors) met 25 ms at 24,000 files/s there.
 - The scratch capacity of `39bb87c` is 18,750 files/s (12,750-21,000), against a target of 30,000. It is 1.5 times that of 1.1.1 instead of
   twice, and 1.3 times in trials of 6 s. The searches of 1.1.1 began at half the rate, and their final trials lasted 30 s instead of 300 s.
