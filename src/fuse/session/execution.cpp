@@ -30,7 +30,9 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
     if ((request.get_argument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY) {
       return make_error(EROFS);
     }
-    request.has_immutable_file = true;
+    // An exported mount cannot give a file a new inode. See detach_filesystem().
+    request.has_immutable_file =
+        !table_.is_exported() || scheduler_.get_change_policy() != ChangePolicy::kFail;
   }
   const auto inspect_kernel_cache = [this, &request]() -> Task<Result<>> {
     return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();

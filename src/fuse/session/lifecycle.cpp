@@ -56,6 +56,17 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   for (const InodeId id : lost_files) {
     store_errors_.record_lost_writes(id);
   }
+  // The device of a snapshot mount can have been written. Its cached files get new inodes, so that
+  // no descriptor mixes the pages of both states.
+  if (scheduler_.get_change_policy() == ChangePolicy::kFail && !scheduler_.is_stopped() &&
+      !table_.is_exported()) {
+    for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+      if (table_.get_inode(inode).is_immutable) {
+        table_.mark_freed(inode);
+        shared_state_.inodes_with_pages.insert(inode);
+      }
+    }
+  }
   metadata_cache_.revoke_all();
   scheduler_.reset_requests();
   page_watcher_.detach_filesystem();
