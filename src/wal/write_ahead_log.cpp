@@ -272,6 +272,7 @@ void WriteAheadLog::start_shared_commit() {
   if (!commit_deadline_) {
     return;
   }
+  sharing_.record_call(environment_.loop.get_time());
   const bool is_requested = commit_deadline_ == TimePoint::min();
   if (sharing_deadline_) {
     request_commit();

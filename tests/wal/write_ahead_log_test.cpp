@@ -42,7 +42,7 @@ TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
 class SharedCommitTest : public WriteAheadLogTest {
  protected:
   static constexpr Duration kDiskLatency = 500us;
-  static constexpr size_t kCallCount = 200;
+  static constexpr size_t kCallCount = 600;
 
   void SetUp() override {
     WriteAheadLogTest::SetUp();
@@ -75,6 +75,17 @@ class SharedCommitTest : public WriteAheadLogTest {
     co_return {};
   }
 
+  Task<Result<>> call_during_a_commit() {
+    co_await sleep_for(get_loop(), 10ms);
+    update_sector(sector_, std::to_string(++change_count_));
+    TaskScope writes(get_loop());
+    writes.spawn(expect_success(log_->commit()));
+    co_await sleep_for(get_loop(), kDiskLatency / 2);
+    CO_TRY(co_await change_sector());
+    co_await writes.join();
+    co_return {};
+  }
+
   Task<Result<>> commit_beside_a_waiting_call() {
     TaskScope calls(get_loop());
     calls.spawn(expect_success(change_sector()));
@@ -94,6 +105,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SharedCommitTest, testing::Values(1));
 TEST_P(SharedCommitTest, NeverDelaysASingleCaller) {
   for (size_t index = 0; index < kCallCount; ++index) {
     ASSERT_OK(run_task(change_sector()));
+  }
+  EXPECT_EQ(probes_.get_count("wal.commit_delayed"), 0);
+}
+
+TEST_P(SharedCommitTest, NeverDelaysRareCallersBesideAStreamOfWrites) {
+  for (size_t index = 0; index < 100; ++index) {
+    ASSERT_OK(run_task(call_during_a_commit()));
   }
   EXPECT_EQ(probes_.get_count("wal.commit_delayed"), 0);
 }

@@ -15,8 +15,8 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kRetryInterval = 250ms;
-// A directory is busy for this long after each removal.
-constexpr Duration kBusyDuration = 15ms;
+// A directory is busy while the mean interval between its removals is shorter.
+constexpr Duration kBusyInterval = 15ms;
 
 }  // namespace
 
@@ -104,10 +104,11 @@ void PendingNames::add(PendingName name) {
 }
 
 Task<Result<>> PendingNames::commit_change(InodeId parent, bool is_removal) {
-  const TimePoint now = volume_.get_loop().get_time();
-  TimePoint& removal_time = removal_times_.at(mix_bits(parent.number) % removal_times_.size());
-  const bool is_busy = now < removal_time + kBusyDuration;
-  removal_time = is_removal ? now : removal_time;
+  MeanInterval& interval = removal_intervals_.at(mix_bits(parent.number) % removal_intervals_.size());
+  if (is_removal) {
+    interval.record_event(volume_.get_loop().get_time());
+  }
+  const bool is_busy = interval.get_mean() < kBusyInterval;
   return is_busy ? volume_.log.commit() : volume_.log.commit_shared();
 }
 

@@ -3,6 +3,7 @@
 // See journal/name-locks.md.
 #pragma once
 
+#include "base/mean_interval.h"
 #include "fs/directory/adoption_barrier.h"
 #include "fs/directory/pending_name_table.h"
 #include "fs/policy/directory_sharing.h"
@@ -94,7 +95,7 @@ class PendingNames : private LockHooks {
   AdoptionBarrier barrier_{volume_};
   // The names that have left the table, but that a crash would restore.
   boost::unordered_flat_map<NameKey, WriteAheadLog::CommitMark> uncommitted_removals_;
-  std::array<TimePoint, 256> removal_times_{};  // The latest, by the hash of the directory.
+  std::array<MeanInterval, 256> removal_intervals_;  // By the hash of the directory.
   uint32_t creation_credit_ = kCreationCredit;
   TaskScope tasks_;
 };
