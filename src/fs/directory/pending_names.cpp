@@ -104,7 +104,8 @@ void PendingNames::add(PendingName name) {
 }
 
 Task<Result<>> PendingNames::commit_change(InodeId parent, bool is_removal) {
-  MeanInterval& interval = removal_intervals_.at(mix_bits(parent.number) % removal_intervals_.size());
+  MeanInterval& interval =
+      removal_intervals_.at(mix_bits(parent.number) % removal_intervals_.size());
   if (is_removal) {
     interval.record_event(volume_.get_loop().get_time());
   }

@@ -1,7 +1,5 @@
 #include "fs/space/orphan_reclaimer.h"
 
-#include <ranges>
-
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
@@ -105,15 +103,24 @@ void OrphanReclaimer::handle_reference_drop(InodeId id) {
   }
 }
 
+bool OrphanReclaimer::has_recent_reclaim(InodeId id) const {
+  size_t count = 0;
+  for (auto orphan = pending_orphans_.rbegin();
+       orphan != pending_orphans_.rend() && count < kMaxDeferredRequestCount; ++orphan, ++count) {
+    if (orphan->id == id) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // A node that keeps removing scratch files soon sends a message to every master. The other nodes
 // have then usually closed the file too, and need no callback.
 void OrphanReclaimer::defer_lock_requests(InodeId id) {
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-  auto latest = pending_orphans_ | std::views::reverse |
-                std::views::take(kMaxDeferredRequestCount);
   if (!inode || inode->get_fields().link_count > 0 ||
       inode->get_fields().block_count > kMaxDeferredRequestBlockCount ||
-      space_.is_short_of_space() || std::ranges::count(latest, id, &ListedOrphan::id) == 0 ||
+      space_.is_short_of_space() || !has_recent_reclaim(id) ||
       !apply_hint(volume_, recent_orphans_.size() >= kMinRecentOrphanCount)) {
     return;
   }
