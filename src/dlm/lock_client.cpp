@@ -140,7 +140,9 @@ Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
   if (waiter.is_linked()) {
     if (!is_covering(lock.get_held_mode(), mode)) {
       lock.take_message_deferral();
-      router_.flush_messages_to_master(name);  // They can include a request that covers this one.
+      if (!lock.has_actions()) {
+        router_.flush_messages_to_master(name);  // They can include a request that covers this one.
+      }
     }
     ListedWait wait{{name, mode, loop_.get_time()}, {}, ledger_.allocate_serial()};
     if (queueing != LockQueueing::kYielding) {
