@@ -11,6 +11,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [space-pools](space-pools.md): Allocation pools in the slot table, instead of held groups
 - [quotas](quotas.md): Exact limits from logged deltas and grants
 - [snapshot-retention](snapshot-retention.md): Record copies with weak links, birth epochs and dead lists
+- [snapshot-creation](snapshot-creation.md): One instant from timed holds, and its model check
 - [preallocation](preallocation.md): Unwritten extents for `fallocate`, and overwrites on a full volume
 - [fragmented-removal](fragmented-removal.md): A removal returns its own fragments before they fill the slot table
 - [pending-commits](pending-commits.md): No call sees a write, truncation or rename before its commit

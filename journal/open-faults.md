@@ -165,6 +165,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Under a [snapshot](snapshot-retention.md) on a full volume, stores to mapped pages beyond the reserve are lost with an error. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
   meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
 - The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and fails `snapshot diff` until an offline repair. One node at a time frees that space, at about 5,000 files/s.
+- On a nearly full volume with snapshots and overlapping faults, a call can wait for 31 to 38 s before its `ENOSPC`, which breaks P5: 2 of the first 1,356 seeds of
+  `SnapshotSimulationTest`, such as 932. It is not traced. Damage to record 0 loses all snapshots.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
@@ -195,6 +197,8 @@ Tester models reported these on a development version whose commits are lost. Th
 
 ### Stalls
 
+- A node that dies in the 20 ms in which a [snapshot](snapshot-creation.md) suspends pending names can stall the creates of that moment until its recovery, since they need
+  buckets that it holds. That is reasoned, not measured. No snapshot can be created while a node is unreachable, or takes over 450 ms for two replies.
 - [Some costs](many-watchers.md#what-remains) of revocations, fencing and long recoveries still grow faster than the node count.
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
@@ -295,6 +299,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
+- The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
+  reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
 - The handover section `fuse.process_lineage` has no golden bytes.
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
   `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
