@@ -64,6 +64,9 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [permission-checks](permission-checks.md): Repeating the checks that the kernel makes with old attributes
 - [remote-renames](remote-renames.md): Working directories and mounts follow a remote rename
 - [open-file-sizes](open-file-sizes.md): Watchers keep the kernel's cached size current, and `ETXTBSY`
+- [sealed-files](sealed-files.md): The page cache for files whose data is final
+- [page-retention](page-retention.md): Which calls drop the pages of a mapping
+- [render-jobs](render-jobs.md): Real programs beside ext4 and MooseFS
 - [coherent-mappings](coherent-mappings.md): One node at a time has writable pages of a file
 - [cached-size](cached-size.md): One state machine for the cached size, and the inode lock without a lease
 - [deferred-writes](deferred-writes.md): `durability=close`, the block size of new files, and writers of one file

@@ -233,7 +233,10 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
 - On Linux 6.6 to 6.15, each `read` of a node with writable pages first inspects its caller in `/proc`. Not measured ([mapped reads](mapped-reads.md)).
 - The [write intent](recorded-losses.md#the-write-intent) of format 2 adds about 2 ms to each turn of a node at a writable mapping. A load commits it even during a freeze.
-- Each `stat`, `open` or `write` of a file drops all of its writable pages, and its lock moves for the whole file. Three nodes
+- [Render jobs](render-jobs.md) are 1.3 times as fast as on MooseFS with `durability=close` and seals, against a target of 2. With the defaults, MooseFS wins 9 of 20.
+  The first sequential read of a sealed file ran at 206 MB/s against 465 in one run, and at 589 against 424 in another.
+- Sealed files have not been tested on a kernel before 6.6, or with a daemon without root. Reading `system.rollfs.seal` below `.snapshots` gives `EROFS`.
+- Each `write` of a file, any use by another node, and below 4 MiB each local `stat` or `open`, drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 
 ### Budgets and rates
@@ -274,7 +277,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - **Change notification across nodes.**
 - **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
 - **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
-- **Shared pages of mapped assets.** Each `mmap` of a data file makes its other mappings on that node fetch their pages again.
+- **Shared pages of unsealed assets.** Each `mmap` of such a file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).
 
 ## Not tested
@@ -312,7 +315,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
 - The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
-- The handover sections `fuse.watched_pages` and `fuse.program_versions` have no golden bytes.
+- The handover sections `fuse.watched_pages`, `fuse.immutable_files` and `fuse.program_versions` have no golden bytes.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
