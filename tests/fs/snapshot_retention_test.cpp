@@ -279,15 +279,19 @@ TEST_F(SnapshotRetentionTest, FullVolumeKeepsExecutedStoresAndAdmitsNoFurtherPag
 }
 
 TEST_F(SnapshotRetentionTest, RemovalsOnAFullVolumeLeaveSpaceForADestruction) {
-  constexpr size_t kExtentCount = 1200;
+  constexpr size_t kFileCount = 1200;
   start_cluster({.disk = {.size = 64 * kMiB}});
-  const InodeId file = create_written_file("/file", kExtentCount * kBlockSize);
+  for (size_t index = 0; index < 255; ++index) {  // The largest table needs the most blocks.
+    create_snapshot(fmt::format("{:0>255}", index));
+  }
+  create_files("/files", kFileCount, "data");
   fill_volume();
   record_snapshot("first");
   // Each call replaces a retained block with one of the reserve.
   Result<> result;
-  for (size_t index = 0; result && index < kExtentCount; ++index) {
-    result = change_range(file, {.offset = index * kBlockSize, .size = 1, .zeroes_data = true});
+  for (size_t index = 0; result && index < kFileCount; ++index) {
+    const InodeId file = require_value(get_node(0).open_file(fmt::format("/files/{}", index)));
+    result = get_node(0).truncate_file(file, 1);
   }
   ASSERT_EQ(get_error_code(result), ENOSPC);
   expect_intact_snapshots(1);
