@@ -80,6 +80,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 ## Membership, network and disk
 
 - [membership](membership.md): Mechanisms of views, heartbeats and takeover
+- [separate-machines](separate-machines.md): Capacity, faults and upgrades on 32 machines, and the collapse of 1,000 nodes
 - [slow-nodes](slow-nodes.md): Demotion and eviction of nodes that lag or are stuck
 - [repeated-failures](repeated-failures.md): Failures that end just before their timeout add up
 - [shorter-recoveries](shorter-recoveries.md): A link timeout of 7 s, and heartbeats with their issue times

@@ -52,6 +52,18 @@ Two policies would bound the resident size, and we built neither:
 The kept version lets metadata take four fifths, counts the 200 bytes, and charges the peak only up to half
 of the size. Its figures are in [benchmarks](benchmarks-1.1.md#memory).
 
+## 100,000 open files
+
+Sampled allocations showed three avoidable parts. The size states were in a half-empty flat table (43 MiB). The minimum of idle locks was a quarter of the limit, which kept 50,000 inodes
+beyond the budget. After a crash, every file had two queued worker jobs with their coroutines. The table now has nodes, the minimum is a sixteenth of a large limit, and 256 sizes are lowered at a time.
+The changes were not measured separately.
+
+| Peak resident size at `256M`, MiB, one run each | Before | After |
+|---|---:|---:|
+| The files are open | 461 | 409 |
+| Another node has unlinked them | 479 | 429 |
+| The daemon has crashed, and all have been read | 847 | 491 |
+
 ## Wrong guess
 
 A test found no data left after 5,000 creations, and we blamed the lag of lock eviction. The data's files had

@@ -67,13 +67,16 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
 - The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
 - During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
-- With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 s (one run each).
+- With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.
   Each file gets a forced size update.
-- The resident size exceeds 1.4 times `cache_size` plus 64 MiB in two cases. 100,000 open files take 465 MiB at `256M`, and up to 766 MiB after a crash of the daemon.
+- The resident size exceeds 1.4 times `cache_size` plus 64 MiB in two cases. 100,000 open orphans take 429 MiB at `256M`, and 491 MiB after a crash of the daemon.
   256 large writes that start at once take 208 MiB at `64M`, since the request memory does not depend on that option.
 - Beside a flood of writes or creates, another job's p99 is [up to 8 times](job-isolation.md#results) its 0.4 ms, against a target of 5.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
-- When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run).
+- When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run). That history has not been repeated on 1.3.0.
+  [Lighter runs](separate-machines.md#1000-nodes-on-32-cores) gave 5.5 s at 2,000 files/s and 13.9 s at 5,000, against a target of 10 s. The p99 without a kill is 246 ms, against 25 ms.
+- Among [1,000 nodes](separate-machines.md#a-collapse-without-a-fault), a saturated link of the coordinator or of the disk evicts healthy nodes. Overlapping live upgrades on saturated CPUs evicted 22 of 950, which was not traced.
+- A live upgrade [gives up](separate-machines.md#rolling-upgrade-of-64-nodes) on a node that always has a request older than 1.2 s. Two rolling upgrades from 1.2.1 on 32 overloaded machines therefore never reached the finalize.
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
 - A 30-minute chaos run of 64 mounts on 8 cores failed: ten calls took 30 to 36 s across a pause of the whole disk for 23 s and a kill
@@ -199,13 +202,14 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - A node that dies in the 20 ms in which a [snapshot](snapshot-creation.md) suspends pending names can stall the creates of that moment until its recovery, since they need
   buckets that it holds. That is reasoned, not measured. No snapshot can be created while a node is unreachable, or takes over 450 ms for two replies.
-- [Some costs](many-watchers.md#what-remains) of revocations, fencing and long recoveries still grow faster than the node count.
+- [Some costs](many-watchers.md#what-remains) of revocations, and of fencing on disk format 1, still grow faster than the node count.
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
   Nodes that reopen a log for each append and never read it still take its lock in turn.
-- Some [slow and stuck nodes](../docs/slow-nodes.md#not-detected) are not detected, and a second stuck node is evicted only after a minute. In a cycle of waits that passes through the kernel,
+- Some [slow and stuck nodes](../docs/slow-nodes.md#not-detected) are not detected. In a cycle of waits that passes through the kernel,
   a waiter can be evicted before the root. A lagging coordinator is evicted instead of demoted, and below a latency of 0.4 s keeps its role ([slow nodes](slow-nodes.md)).
-  The rules were run on at most 24 nodes, never on a block device, and never with a limited disk bandwidth.
+  Slow nodes were injected on at most 64 nodes, never on a block device, and never with a limited disk bandwidth. The rule for a busy event loop has only a unit test.
+  A node that runs 10% of the time stays, and took the others below 90% of their rate in 9 of 43 s.
 - A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
   calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
 - A [pause of the disk](bugs/stall_across_disk_pause.md) that began 6 s after an isolation stalled a read for 29.5 s if it lasted 20 s, and for 34.5 s if it lasted 25 s (one run each).
@@ -254,8 +258,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - Above the capacity, the scratch p99 still rises steeply: to 0.16 to 0.73 s at 24,000 files/s in the other runs. Daemons that are
   [bound to CPUs](cpu-binding.md) lengthen the tail of a new cluster on one machine, and a real-time task on such a CPU
   delays calls by about 0.5 s, at most once in 30 s.
-- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, the main job on 64 machines or with one of 64 nodes killed at 80% of
-  the capacity ([24 nodes](shorter-recoveries.md#a-kill-under-load)), and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
+- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, one of 64 nodes killed at 80% of
+  the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)), and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
 - The daemons take 3.6 cores of user time at 12,750 files/s, against a budget of 2.5 at 10,000. The resident size under
   load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
   ([messages](cheap-messages.md)).
