@@ -343,13 +343,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   std::optional<Attributes> try_reference_file(RecordNumber number) override {
     budget_.record_operation();
-    return is_snapshot_number(number) ? snapshot_cache_.find_attributes(number)
+    return is_snapshot_number(number) ? snapshot_cache_.try_reference_inode(number)
                                       : resolver_.try_reference_file(number);
   }
 
   Task<Result<>> add_reference(InodeId id) override {
     if (is_snapshot_inode(id)) {
-      co_return co_await snapshot_namespace_.check_existence(id);
+      co_return co_await snapshot_namespace_.add_reference(id);
     }
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
@@ -382,6 +382,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void drop_references(InodeId id, uint64_t count) override {
     if (is_snapshot_inode(id)) {
+      snapshot_cache_.drop_references(count);
       return;
     }
     references_.drop(id, count);

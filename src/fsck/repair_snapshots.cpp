@@ -201,10 +201,12 @@ Task<Result<>> rebuild_dead_lists(RepairContext& context) {
   if (context.snapshots.current_epoch == 0) {
     co_return {};
   }
-  // No snapshot has a directory whose inode was recreated.
-  if (std::ranges::any_of(context.rewrites,
-                          [](const auto& item) { return item.second.new_fields.has_value(); })) {
-    context.first_complete_epoch = context.snapshots.current_epoch;
+  for (const auto& [number, rewrite] : context.rewrites) {
+    if (rewrite.new_fields && !context.snapshots.epochs.empty()) {
+      context.add_action("{}: its inode is new, so it is unreadable in any snapshot",
+                         context.describe_inode(number));
+      context.first_complete_epoch = context.snapshots.current_epoch;
+    }
   }
   DeadListWriter writer(context, std::move(context.retention_entries));
   CO_TRY(co_await writer.write_files());

@@ -2,6 +2,7 @@
 #include "fs/snapshot/snapshot_id.h"
 #include "fs/snapshot/snapshot_service.h"
 #include "fs/snapshot_tree_fixture.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -147,6 +148,25 @@ TEST_F(SnapshotReadTest, KernelMayCacheEntriesExceptThoseOfTheList) {
             require_value(get_node(1).get_attributes(id)));
   destroy_snapshot("old");
   EXPECT_FALSE(filesystem.try_reference_file(id.number));
+}
+
+TEST_F(SnapshotReadTest, ListingWithAttributesWaitsOnlyForTheDisk) {
+  create_files("/directory", 100);
+  create_snapshot("old");
+  SimulatedNode& node = get_node(1);
+  const std::string path = "/.snapshots/old/directory";
+  const InodeId directory = require_value(node.open_file(path));
+  const std::vector<DirectoryEntry> entries =
+      require_value(node.run_task(node.get_mount().read_directory(directory, 0, 200)));
+  for (const DirectoryEntry& entry : std::span(entries).subspan(2, 4)) {
+    ASSERT_OK(node.run_task(node.get_mount().lookup(directory, entry.name)));
+  }
+  const TimePoint start_time = node.get_loop().get_time();
+  EXPECT_TRUE(
+      require_value(node.run_task(then(get_filesystem(1).load_listed_files(directory, INT64_MAX),
+                                       [](bool has_files) { return Result<bool>(has_files); }))));
+  EXPECT_LT(node.get_loop().get_time() - start_time, 10ms);
+  EXPECT_TRUE(get_filesystem(1).try_reference_file(entries.back().inode_number));
 }
 
 TEST_F(SnapshotReadTest, WalkTakesNoLongerThanInTheLiveTree) {

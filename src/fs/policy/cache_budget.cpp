@@ -44,6 +44,7 @@ uint64_t CacheBudget::get_metadata_size() const {
   // Open files, the kernel's directories and the locks of other nodes cannot be evicted. Counting
   // them without a limit would let them displace the whole cache.
   const uint64_t pinned_size = (reference_count * (kReferenceSize + kLockSize)) +
+                               (caches_.snapshots.get_reference_count() * kReferenceSize) +
                                (locks.mastered_resource_count * kMasteredResourceSize);
   return std::min(pinned_size, cache_size_ / 2) +
          (subtract_saturating(locks.cached_lock_count, reference_count) * kLockSize) +

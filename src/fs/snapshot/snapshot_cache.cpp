@@ -200,10 +200,13 @@ Task<Result<LockedSnapshotInode>> SnapshotCache::lock_inode(InodeId id) {
   co_return inode;
 }
 
-std::optional<Attributes> SnapshotCache::find_attributes(RecordNumber number) const {
+std::optional<Attributes> SnapshotCache::try_reference_inode(RecordNumber number) {
   const std::shared_ptr<SnapshotInode> inode = inodes_.find(number);
-  return inode && existing_epochs_.contains(inode->get_epoch()) ? std::optional(inode->attributes)
-                                                                : std::nullopt;
+  if (!inode || !existing_epochs_.contains(inode->get_epoch())) {
+    return std::nullopt;
+  }
+  add_reference();
+  return inode->attributes;
 }
 
 Task<Result<std::shared_ptr<SnapshotInode>>> SnapshotCache::load_inode(RecordNumber number) {

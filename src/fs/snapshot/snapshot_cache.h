@@ -48,7 +48,7 @@ class SnapshotCache : private LockHooks {
   Task<Result<LockedSnapshotInode>> lock_record(RecordNumber number);
   Task<Result<LockedSnapshotInode>> lock_inode(InodeId id);
   // Returns nothing unless the inode is cached, and its snapshot is known to exist.
-  [[nodiscard]] std::optional<Attributes> find_attributes(RecordNumber number) const;
+  std::optional<Attributes> try_reference_inode(RecordNumber number);
 
   // Fails with ENOENT if there is no such name.
   Task<Result<BucketEntry>> find_entry(const LockedSnapshotInode& directory, uint64_t hash,
@@ -60,6 +60,10 @@ class SnapshotCache : private LockHooks {
   // Call it with a guard of kSnapshotTableLock in EX. The loss of that lock does so too.
   Task<> prepare_destruction();
 
+  // Only for the memory that the caller's references take. A handover resets the count.
+  void add_reference() { ++reference_count_; }
+  void drop_references(uint64_t count) { reference_count_ -= std::min(count, reference_count_); }
+  [[nodiscard]] uint64_t get_reference_count() const { return reference_count_; }
   [[nodiscard]] uint64_t get_size() const {
     return inodes_.get_size() + buckets_.get_size() + homes_.get_size();
   }
@@ -107,6 +111,7 @@ class SnapshotCache : private LockHooks {
   LoadingCache<SnapshotInode> inodes_;
   LoadingCache<BucketEntries> buckets_;
   LoadingCache<HomeRange> homes_;
+  uint64_t reference_count_ = 0;
   bool is_stopped_ = false;
   TaskScope tasks_{volume_.get_loop()};
 };

@@ -10,6 +10,11 @@ namespace {
 constexpr uint32_t kListMode = S_IFDIR | 0555;
 constexpr Duration kListCacheDuration = 100ms;  // Nothing invalidates those attributes.
 
+Entry make_entry(SnapshotCache& cache, const Attributes& attributes, bool is_name_cacheable) {
+  cache.add_reference();
+  return {attributes, is_name_cacheable};
+}
+
 // A name of a snapshot, which the caller has locked, leads to `id`.
 Task<Result<Entry>> resolve_entry(SnapshotCache& cache, InodeId id) {
   const Result<std::shared_ptr<SnapshotInode>> inode = co_await cache.get_inode(id.number);
@@ -17,7 +22,7 @@ Task<Result<Entry>> resolve_entry(SnapshotCache& cache, InodeId id) {
     co_return make_error(kErrorCorrupt, "snapshot {} has lost inode {}",
                          get_snapshot_epoch(id.number), get_snapshot_record(id.number));
   }
-  co_return Entry{CO_TRY(inode)->attributes, /*is_name_cacheable=*/true};
+  co_return make_entry(cache, CO_TRY(inode)->attributes, /*is_name_cacheable=*/true);
 }
 
 }  // namespace
@@ -26,7 +31,8 @@ Task<Result<Entry>> SnapshotNamespace::resolve_reserved_name(Result<Entry> live_
   if (live_entry || live_entry.error().code != ENOENT) {
     co_return live_entry;
   }
-  co_return Entry{CO_TRY(co_await get_list_attributes()), /*is_name_cacheable=*/true};
+  const Attributes attributes = CO_TRY(co_await get_list_attributes());
+  co_return make_entry(cache_, attributes, /*is_name_cacheable=*/true);
 }
 
 Task<Result<Entry>> SnapshotNamespace::lookup(InodeId parent, std::string_view name) {
@@ -71,13 +77,15 @@ Task<Result<Entry>> SnapshotNamespace::lookup_inode(InodeId id) {
   if (id == kSnapshotListInode) {
     co_await volume_.kernel_cache.follow_directory(id);
   }
-  co_return Entry{CO_TRY(co_await get_attributes(id))};
+  const Attributes attributes = CO_TRY(co_await get_attributes(id));
+  co_return make_entry(cache_, attributes, /*is_name_cacheable=*/false);
 }
 
-Task<Result<>> SnapshotNamespace::check_existence(InodeId id) {
+Task<Result<>> SnapshotNamespace::add_reference(InodeId id) {
   if (id != kSnapshotListInode) {
     const LockGuard guard = CO_TRY(co_await cache_.lock_snapshot(get_snapshot_epoch(id.number)));
   }
+  cache_.add_reference();
   co_return {};
 }
 

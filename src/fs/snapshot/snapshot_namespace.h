@@ -27,7 +27,7 @@ class SnapshotNamespace {
   Task<Result<InodeId>> identify_inode(RecordNumber number);
   Task<Result<InodeId>> get_parent(InodeId directory);
   Task<Result<Entry>> lookup_inode(InodeId id);
-  Task<Result<>> check_existence(InodeId id);
+  Task<Result<>> add_reference(InodeId id);
   Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Xattrs>> read_xattrs(InodeId id);
   Task<Result<AccessRules>> read_access_rules(InodeId id);
