@@ -10,6 +10,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [self-checking-log](self-checking-log.md): Commits in one round trip, and logs and slots that survive a damaged sector
 - [space-pools](space-pools.md): Allocation pools in the slot table, instead of held groups
 - [quotas](quotas.md): Exact limits from logged deltas and grants
+- [snapshot-reading](snapshot-reading.md): Inode numbers that include the snapshot, the check and repair of snapshots, and their diff
 - [snapshot-retention](snapshot-retention.md): Record copies with weak links, birth epochs and dead lists
 - [snapshot-creation](snapshot-creation.md): One instant from timed holds, and its model check
 - [preallocation](preallocation.md): Unwritten extents for `fallocate`, and overwrites on a full volume

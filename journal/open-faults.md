@@ -167,7 +167,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Under a [snapshot](snapshot-retention.md) on a full volume, stores to mapped pages beyond the reserve are lost with an error. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
   meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
-- The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and fails `snapshot diff` until an offline repair. One node at a time frees that space, at about 5,000 files/s.
+- The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and makes `snapshot diff` compare all files; an offline repair frees that space. One node at a time frees that space, at about 5,000 files/s.
 - On a nearly full volume with snapshots and overlapping faults, a call can wait for 31 to 38 s before its `ENOSPC`, which breaks P5: 2 of the first 1,356 seeds of
   `SnapshotSimulationTest`, such as 932. It is not traced. Damage to record 0 loses all snapshots.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
@@ -276,6 +276,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ## Not built
 
+- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode.
+- **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
@@ -306,6 +308,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Gaps in the tests
 
+- A backup from `snapshot diff` was compared with 200,000 files, not 4 million. No test has a diff of over 262,144 records, the repair of a full volume with snapshots,
+  or an entry `.snapshots` from format 1.
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
   reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
 - The handover section `fuse.process_lineage` has no golden bytes.
