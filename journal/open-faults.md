@@ -190,7 +190,7 @@ Tester models reported these on a development version whose commits are lost. Th
 - `src/fuse` has about 25,800 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
 - The [capacity](capacity-1.3.md) is 1.17 times that of 1.2.1, with overlapping ranges and trials of 20 s, against a target of 1.5 times over 300 s.
 - At 5,000 files/s on 64 nodes, the scratch p99 is 246 to 328 ms in the first 5 s, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
-  takes about 26 sends, against a target of 15 ([runs](fewer-wakeups.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
+  takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
 - No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
