@@ -121,6 +121,8 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [capacity-profile](capacity-profile.md): The profile of the main job on 32 cores
 - [cheap-requests](cheap-requests.md): Plain calls for work that does not wait
 - [fewer-wakeups](fewer-wakeups.md): Smaller early splits, deferred releases and shared commits
+- [cold-start](cold-start.md): The first seconds of a new cluster, and range locks for directories
+- [listings-and-lookups](listings-and-lookups.md): READDIRPLUS, cached links, long timeouts for absent names, and the ACL of the root
 - [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
 - [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups

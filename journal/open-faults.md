@@ -121,7 +121,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file.
   If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an untraced `fallocate` or copy has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
-  A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)).
+  A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)). For an absent name, that is 10 s.
 - `check_moved_inode()` answers some revalidations of hard links with `EINTR`, to keep the mounts on their dentries. The kernel hides the call, but does not force that error.
 - In races, the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
 - `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its node is evicted or upgraded between its lookups, and another node removes its cached source and adds the target meanwhile.
@@ -189,7 +189,9 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - `src/fuse` has about 25,800 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
 - The [capacity](capacity-1.3.md) is 1.17 times that of 1.2.1, with overlapping ranges and trials of 20 s, against a target of 1.5 times over 300 s.
-- At 5,000 files/s on 64 nodes, the scratch p99 is 246 to 328 ms in the first 5 s, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
+- A cold `du` is 2.97 times as fast as on 1.2.1, against a target of 3, and takes a LOOKUP per file in a single directory. A long search path is fast only within 10 s of its last lookups, and 10 s after its last change.
+  With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
+- At 5,000 files/s on 64 nodes, the scratch p99 is 141 to 156 ms [in the first 5 s](cold-start.md), or 170 ms and more for the last build on a contended host, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
 - No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
@@ -271,7 +273,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - A background call takes about 2.9 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
 - On 8 cores, `du` reaches 12,000 files/s of 20,000, `rm -rf` 3,200 to 6,400 of 5,000, `bench listing` 13,000 to 24,000 of 50,000, and `ls -l` 6,300.
-  Each entry takes a LOOKUP, since READDIRPLUS is not built. Lock messages per background call are 0.21 on 16 nodes,
+  Those rates precede READDIRPLUS. Lock messages per background call are 0.21 on 16 nodes,
   and were not measured on 64 ([range locks](range-locks.md)).
 
 ## Not built
@@ -282,7 +284,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
 - **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
-- **READDIRPLUS**, and the kernel's caches of listings and symbolic links ([obstacles](range-locks.md#tree-walks-again)).
+- **The kernel's cache of listings** ([obstacles](range-locks.md#tree-walks-again)).
 - **Shared pages of unsealed assets.** Each `mmap` of such a file makes its other mappings on that node fetch their pages again.
   Programs and libraries keep theirs ([attempts](page-cache.md#mapped-assets)).
 
