@@ -62,6 +62,9 @@ Without the early release, four things that it had hidden became faults:
 | The space of a removed file stayed in the pool of an idle node, and was withheld with it (`enospc_before_adoption`) | On a full volume, an idle node returns its pool |
 | Concurrent overwrites could have the whole reserve in their pools when the nodes failed | Only the holder of the space lock in EX takes the last 24 blocks of a group, and no more than it lacks |
 
+The blocks of a file that a node had just removed were still withheld with its pool, whatever their number. Freed blocks beyond the limit of the pool now get their own kind of
+entry, and return to their groups unused. Marking all freed blocks that way would add a commit to each reuse.
+
 The random simulation and a chaos run corrected these guesses of the first design:
 
 | Guess | Failure | Now |

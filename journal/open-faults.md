@@ -140,6 +140,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
 - Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
   The kernel forces that while the rename waits for its locks. The lookup could wait for one whose request has arrived, but does not.
+- `directory_rename_estale` got one `ESTALE` on saturated CPUs, and none in 132,000 further renames. Not traced.
 - One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
@@ -193,7 +194,7 @@ Tester models reported these on a development version whose commits are lost. Th
   With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
 - At 5,000 files/s on 64 nodes, the scratch p99 is 141 to 156 ms [in the first 5 s](cold-start.md), or 170 ms and more for the last build on a contended host, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
-- No chaos run or rolling upgrade has passed on 64 nodes. The sanitizers have not run.
+- No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md), and was not repeated after the fix. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
@@ -315,6 +316,9 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
   reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
 - The handover section `fuse.process_lineage` has no golden bytes.
+- Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced.
+- With snapshots on a nearly full volume, the simulator's clients accept `ENOSPC` from any call, also from a read.
+- No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
   `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
 - No test bounds the whole stall of an isolation that overlaps a pause of the disk. `RepeatedFailureTest` no longer bounds a failure right after the repair of a link.
