@@ -279,7 +279,8 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ## Not built
 
-- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode.
+- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode, which fails
+  3 of 720 further runs of the repair and diff tests. Its general message about that also appears for a new `lost+found`.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
 - **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
@@ -317,7 +318,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
 - The handover section `fuse.process_lineage` has no golden bytes.
 - Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced.
-- With snapshots on a nearly full volume, the simulator's clients accept `ENOSPC` from any call, also from a read.
+- With the code of `writeback`, two cases lost their tests: the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce, and a crash with an uncommitted extended attribute.
 - No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
   `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.

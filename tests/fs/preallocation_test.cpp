@@ -106,11 +106,10 @@ TEST_P(PreallocationTest, WriteToAZeroedRangeWaitsForTheZeroing) {
   create_file({.disk = {.size = 64 * kMiB}});
   ASSERT_OK(write_range(0, 0, kMiB));
   ASSERT_OK(change_range(0, {.size = kMiB, .allocates_space = true, .zeroes_data = true}));
-  const std::string zeros = model_;
   ASSERT_OK(write_range(0, 0, kMiB));
   crash_and_restart_cluster();
   const std::string content = require_value(get_node(1).read_file("/file"));
-  EXPECT_TRUE(content == zeros || content == model_);
+  EXPECT_TRUE(content == model_);
 }
 
 // With an extent per block, the nodes of a large file would exceed the reserve of the groups.

@@ -283,8 +283,7 @@ TEST_P(SnapshotRepairTest, DamageGivesErrorsButNoWrongContent) {
       EXPECT_TRUE(expected.contains(path) && expected.at(path) == file) << name << "/" << path;
     }
     if (!report.before.damaged_snapshots.contains(name) &&
-        !report.after.damaged_snapshots.contains(name) && report.after.snapshot_count > 0 &&
-        !testing::Value(report.to_string(), HasSubstr("unreadable in any snapshot"))) {
+        !report.after.damaged_snapshots.contains(name) && report.after.snapshot_count > 0) {
       EXPECT_TRUE(is_same_tree(actual, expected)) << name << "\n" << report.to_string();
     }
   }

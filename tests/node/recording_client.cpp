@@ -78,7 +78,8 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
   // change can need space.
   const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
                            workload_.orphan_batch_size == 0;
-  if (operation.error_code == ENOSPC && workload_.may_run_out_of_space &&
+  const bool is_read = std::set{kLookup, kListEntry, kRead, kGetSize}.contains(operation.kind);
+  if (operation.error_code == ENOSPC && workload_.may_run_out_of_space && !is_read &&
       (workload_.has_snapshots || (may_need_space(operation.kind) && !is_reserved))) {
     count_probe("workload.out_of_space");
     return;
