@@ -1,5 +1,38 @@
 # Capacity against 1.2.1
 
+## Second series: `2896900`
+
+**The target of 1.5 times is missed.** The median capacity is 14,375 files/s, 1.18 times that of 1.2.1, and the ranges overlap. This series shows no gain of capacity over the first.
+The p99 of a new cluster has fallen from 254-451 ms to 13-21 ms over its first 10 s. The p99 at 5,000/s still misses 6 ms.
+
+Each search had a new cluster of 64 nodes on 32 cores (AMD EPYC, Linux 6.18), the image in `/dev/shm`, and the load generator of 1.2.1:
+`bench farm --rate 5000 --warm-up 10s --find-capacity --trial-duration 3s --duration 12s`. So the last trial took 12 s instead of 300 s. `2896900` had new profiles from `make profile`.
+No run had an error or wrong data, and each fsck was clean. No trial missed another criterion than a p99.
+
+| Run | Wait for the host's CPUs, s | Capacity, files/s | p99 at 5,000/s, ms | In the first 10 s | At 20,000/s | Daemons' user and system time per file at the capacity, us |
+|---|---:|---:|---:|---:|---|---|
+| 1.2.1 | 16 | 8,235 | 17.2 | 307 | | 623, 1,103 |
+| `2896900` | 35 | 13,125 | 9.9 | 20.7 | 74; 145 | 423, 721 |
+| 1.2.1 | 4 | 13,750 | 12.4 | 254 | 352; 195 | 433, 762 |
+| `2896900` | 7 | 14,375 | 8.3 | 12.7 | 35; 96 | 369, 659 |
+| 1.2.1 | 5 | 12,188 | 12.7 | 451 | 356; 463 | 546, 820 |
+| `2896900` | 7 | 15,938 | 9.0 | 17.9 | 28; 43 | 377, 614 |
+
+- The first and the last run failed their first final trial, at 9,688 and 18,750/s, which lowered them by 15%.
+- Trials of 3 s are noisy. The fourth run failed 15,000/s with 26.4 and 26.9 ms, and then had 14 ms at 14,375/s.
+- On other such machines, `7a734d0` had [a median p99 of 21 ms at 19,000/s](capacity-attribution.md#variants) under its own load generator. Release 1.2.1 is also 15% below its first series here,
+  so this machine was probably slower. A loss from the later features was not excluded.
+
+### With quotas and snapshots
+
+A second search followed each one of `2896900`, on another new cluster; the waits in the table cover both. It had a quota on each of the 200 job directories, and 24 snapshots.
+It reached 14,625, 14,625 and 17,250 files/s. That shows no cost, but does not resolve the target of 95%: it began with `--rate 12000 --warm-up 25s`, so it tried other rates with warmer caches.
+
+The 200 `quota set` commands, 12 at a time, took 43 to 44 s beside the setup and the warm-up. The 24 snapshots then took about 1 s together.
+**The trials that overlapped those commands had a p99 of 348 to 614 ms at 12,000/s,** and the next ones 16 to 20 ms. We did not separate the quotas from the snapshots as the cause.
+
+## First series: `86794ef`
+
 `86794ef` has the [deferred commit](name-path.md), [fewer wakeups](fewer-wakeups.md), [less CPU time](cpu-time-1.3.md), new profiles, encryption and quota accounting.
 Its median capacity is 16,875 files/s, 1.17 times that of 1.2.1. The ranges overlap, and the target is 1.5 times.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [first searches](capacity-1.3.md) ended at 16,875 files/s against a target of 22,000, and the profile has no peak. We did not know which criterion fails first, or what each part of the job costs.
+The [first searches](capacity-1.3.md#first-series-86794ef) ended at 16,875 files/s against a target of 22,000, and the profile has no peak. We did not know which criterion fails first, or what each part of the job costs.
 
 ## Method
 
@@ -55,8 +55,8 @@ The mean busy time was 27.2 to 27.4 cores for all.
 
 ## Shared commits at a low rate
 
-At 5,000/s, files without a second node had a median of 2.6 ms and a p99 of 6.5 ms. The difference is two timeouts of a shared commit. The writes of a frame overlap every commit, so its node began to
-delay them, and by our estimate continued for 0.4 s after the frame. A commit now waits only if such commits are also less than 4 ms apart on average. This was not measured alone.
+At 5,000/s, files without a second node had a median of 2.6 ms and a p99 of 6.5 ms. The difference matches two timeouts of a shared commit. The writes of a frame overlap every commit, so its node began to
+delay them, and by our estimate continued for 0.4 s after the frame. A commit now waits only if such commits are also less than 4 ms apart on average. This was not measured alone, and the next series showed no lower p99 at 5,000/s.
 
 ## Rejected without a trial
 

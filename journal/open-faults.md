@@ -174,7 +174,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
-  `RENAME_EXCHANGE` between two projects needs room for each file before it frees the other. The capacity of the main job with quotas was not measured, nor was that job on more than 24 nodes.
+  `RENAME_EXCHANGE` between two projects needs room for each file before it frees the other.
 
 ### Reports whose scripts are lost
 
@@ -189,7 +189,8 @@ Tester models reported these on a development version whose commits are lost. Th
 ### The fixes of 1.3
 
 - `src/fuse` has about 25,800 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
-- The [capacity](capacity-1.3.md) is 1.17 times that of 1.2.1, with overlapping ranges and trials of 20 s, against a target of 1.5 times over 300 s.
+- The [capacity](capacity-1.3.md) is 1.18 times that of 1.2.1, with overlapping ranges and trials of 12 s, against a target of 1.5 times over 300 s.
+- At 12,000 files/s on 64 nodes, the scratch p99 was 348 to 614 ms while [200 quotas and 24 snapshots were created](capacity-1.3.md#with-quotas-and-snapshots). The quotas took 43 s. The cause was not traced.
 - A cold `du` is 2.97 times as fast as on 1.2.1, against a target of 3, and takes a LOOKUP per file in a single directory. A long search path is fast only within 10 s of its last lookups, and 10 s after its last change.
   With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
 - At 5,000 files/s on 64 nodes, the scratch p99 is 141 to 156 ms [in the first 5 s](cold-start.md), or 170 ms and more for the last build on a contended host, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
