@@ -195,7 +195,9 @@ Tester models reported these on a development version whose commits are lost. Th
   With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
 - At 5,000 files/s on 64 nodes, the scratch p99 is 141 to 156 ms [in the first 5 s](cold-start.md), or 170 ms and more for the last build on a contended host, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
-- No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md), and was not repeated after the fix. The sanitizers have not run.
+- No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
+  Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
+  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as lasting ones, which would sustain the overload; that is not traced. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
