@@ -93,13 +93,6 @@ class CachedLock : public IdleListHook, public WorkListHook {
   void set_write_blocked(bool is_blocked);
   // No downconversion gives up the part of the held mode that `mode` covers.
   void set_retained_mode(LockMode mode) { retained_mode_ = mode; }
-  // See LockManager::defer_next_message().
-  void defer_next_message() { is_message_deferred_ = true; }
-  bool take_message_deferral() {
-    const bool was_deferred = is_message_deferred_;
-    is_message_deferred_ = false;
-    return was_deferred;
-  }
   // While set, a yielding request of another node causes no downconversion. The lock can be idle.
   void set_yielding_deferred(bool is_deferred) { is_yielding_deferred_ = is_deferred; }
 
@@ -174,7 +167,6 @@ class CachedLock : public IdleListHook, public WorkListHook {
   bool needs_registration_ : 1 = false;
   bool is_write_blocked_ : 1 = false;
   bool is_yielding_deferred_ : 1 = false;
-  bool is_message_deferred_ : 1 = false;
   bool accepts_read_mode_ : 1 = false;  // Of the last fair request.
   bool retains_ownership_ : 1 = false;  // In the running downconversion.
   // The unanswered request of each LockQueueing, or kNull.

@@ -23,12 +23,6 @@ static_assert(sizeof(CachedLock) <= 200, "the budget is 256 bytes, with allocato
 
 Failure make_stopped_error() { return make_error(ESHUTDOWN, "the lock manager is stopped"); }
 
-MessageUrgency take_urgency(CachedLock& lock, bool is_deferred_by_default = false) {
-  return (lock.take_message_deferral() || is_deferred_by_default) && !lock.has_conflict()
-             ? MessageUrgency::kDeferred
-             : MessageUrgency::kImmediate;
-}
-
 }  // namespace
 
 LockClient::LockClient(EventLoop& loop, LockRouter& router, LockManagerOptions options,
@@ -138,12 +132,6 @@ Task<Result<LockGuard>> LockClient::wait_for_guard(LockName name, LockMode mode,
   });
   update_lock(lock);
   if (waiter.is_linked()) {
-    if (!is_covering(lock.get_held_mode(), mode)) {
-      lock.take_message_deferral();
-      if (!lock.has_actions()) {
-        router_.flush_messages_to_master(name);  // They can include a request that covers this one.
-      }
-    }
     ListedWait wait{{name, mode, loop_.get_time()}, {}, ledger_.allocate_serial()};
     if (queueing != LockQueueing::kYielding) {
       waits_.push_back(wait);
@@ -183,12 +171,6 @@ void LockClient::try_downconvert(LockName name, LockMode mode) {
   if (CachedLock* lock = find_lock(name); lock != nullptr && lock->can_downconvert(mode)) {
     lock->begin_downconversion(mode);
     update_lock(*lock);
-  }
-}
-
-void LockClient::defer_next_message(LockName name) {
-  if (CachedLock* lock = find_lock(name); lock != nullptr && lock->has_actions()) {
-    lock->defer_next_message();
   }
 }
 
@@ -274,7 +256,9 @@ void LockClient::handle_denial(const LockDenial& denial) {
 }
 
 void LockClient::handle_callback(const LockCallback& callback) {
-  router_.flush_messages_to_master(callback.name);  // They can include its release.
+  if (callback.name.type == options_.sparse_type || ranges_.is_member(callback.name)) {
+    router_.flush_messages_to_master(callback.name);  // They can include its release.
+  }
   if (CachedLock* lock = find_lock(callback.name)) {
     lock->apply_conflicts(callback.conflicts);
     record_obligation(*lock);
@@ -392,7 +376,7 @@ void LockClient::perform_actions(CachedLock& lock) {
     } else if (const auto downconversion = lock.take_downconversion()) {
       downconversions_.spawn_inline(run_downconversion(lock, *downconversion));
     } else if (const auto request = lock.take_request()) {
-      router_.send_to_master(*request, take_urgency(lock));
+      router_.send_to_master(*request);
       if (request->mode != LockMode::kNull) {
         callbacks_.on_request(request->name, join_modes(request->mode, lock.get_held_mode()));
       }
@@ -421,7 +405,9 @@ void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
   // request causes a callback.
   const bool is_rarely_needed = name.type == options_.sparse_type ||
                                 (ranges_.is_member(name) && ranges_.is_yielding(name.number));
-  const MessageUrgency urgency = take_urgency(lock, is_rarely_needed);
+  const MessageUrgency urgency = is_rarely_needed && !lock.has_conflict()
+                                     ? MessageUrgency::kDeferred
+                                     : MessageUrgency::kImmediate;
   if (!result) {
     log_warning("lock {}:{} stays held: its downconversion failed: {}", name.type, name.number,
                 result.error().to_string());

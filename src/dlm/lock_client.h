@@ -40,7 +40,6 @@ class LockClient {
   void prefetch(LockName name, LockMode mode);
   void release_when_idle(LockName name);
   void try_downconvert(LockName name, LockMode mode);
-  void defer_next_message(LockName name);
   void retain_ownership(LockName name);
   void set_cached_lock_limit(size_t count);
   Task<Result<>> release_all();

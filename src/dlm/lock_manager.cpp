@@ -82,7 +82,6 @@ class ShardedLockManager final : public LockManager {
   }
   void prefetch(LockName name, LockMode mode) override { client_.prefetch(name, mode); }
   void release_when_idle(LockName name) override { client_.release_when_idle(name); }
-  void defer_next_message(LockName name) override { client_.defer_next_message(name); }
   void try_downconvert(LockName name, LockMode mode) override {
     client_.try_downconvert(name, mode);
   }

@@ -170,9 +170,6 @@ class LockManager {
   // Starts to lower the cached lock to `mode`, unasked. Does nothing if that would affect a guard
   // or a pending acquisition, or if a downconversion is running.
   virtual void try_downconvert(LockName name, LockMode mode) = 0;
-  // Lets the request or release that this step has caused wait for another message to the master,
-  // for up to 1 s. A callback or a later local acquisition of the lock ends that wait.
-  virtual void defer_next_message(LockName name) = 0;
   // Only for LockHooks::prepare_downconversion() from kExclusive, with a nonzero value that stands
   // for the state under the lock. The downconversion then ends in kProtectedWrite, whatever its
   // target. Other nodes get kProtectedRead with that value meanwhile, so this node, the owner,

@@ -99,54 +99,6 @@ TEST_F(SparseLockTest, RequestFollowsTheDeferredRelease) {
   EXPECT_FALSE(acquire_for_reading(kSparseLock).is_granted());
 }
 
-class DeferredMessageTest : public LockFixture {
- protected:
-  void defer_request() {
-    get_manager(3).prefetch(kLock, kEx);
-    get_manager(3).defer_next_message(kLock);
-    run_until_idle();
-    ASSERT_EQ(count_holders(0), 0);
-  }
-  size_t count_holders(size_t master_index) {
-    return get_manager(master_index).inspect_lock(kLock).holders.size();
-  }
-};
-
-TEST_F(DeferredMessageTest, RequestLeavesWithTheNextMessage) {
-  defer_request();
-  cache_lock(3, kEx, kSparseLock);
-  EXPECT_EQ(count_holders(0), 1);
-}
-
-TEST_F(DeferredMessageTest, AcquisitionSendsTheRequestThatCoversIt) {
-  defer_request();
-  EXPECT_TRUE(acquire_lock(3, kEx).is_granted());
-}
-
-TEST_F(DeferredMessageTest, RequestReachesANewMaster) {
-  defer_request();
-  assign_all_shards(2);
-  publish_view();
-  EXPECT_EQ(count_holders(2), 1);
-}
-
-TEST_F(DeferredMessageTest, CallbackSendsTheRelease) {
-  cache_lock(3, kEx, kLock);
-  get_manager(3).release_when_idle(kLock);
-  get_manager(3).defer_next_message(kLock);
-  run_until_idle();
-  ASSERT_EQ(count_holders(0), 1);
-  EXPECT_TRUE(acquire_lock(1, kEx).is_granted());
-}
-
-TEST_F(DeferredMessageTest, MessageOfALaterStepIsNotDeferred) {
-  cache_lock(3, kEx, kLock);
-  get_manager(3).defer_next_message(kLock);
-  get_manager(3).release_when_idle(kLock);
-  run_until_idle();
-  EXPECT_EQ(count_holders(0), 0);
-}
-
 TEST_F(SparseLockTest, WildcardsSurviveAHandover) {
   cache_lock(3, kEx, kSparseLock);
   get_node(3).restore_manager({.sparse_type = kSparseLock.type});

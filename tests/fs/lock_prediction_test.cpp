@@ -60,7 +60,7 @@ TEST_F(LockPredictionTest, PredictedOpenKeepsOnlyTheOpenLockAndTheWatchLock) {
   EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 2);
 }
 
-TEST_F(LockPredictionTest, ReaderOfAnOrphanKeepsNoLockAfterItsClose) {
+TEST_F(LockPredictionTest, ReaderOfAnOrphanKeepsOnlyTheOpenLockAfterItsClose) {
   pass_scratch_files(3);
   const uint64_t lock_count = get_node(1).get_status().locks.cached_lock_count;
   const InodeId file = require_value(get_node(0).create_file("/shared/file"));
@@ -70,33 +70,7 @@ TEST_F(LockPredictionTest, ReaderOfAnOrphanKeepsNoLockAfterItsClose) {
   ASSERT_EQ(get_node(1).read_data(file, 0, kKiB), "data");
   get_node(1).close_file(file);
   cluster_->advance_clock(1ms);
-  EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count);
-}
-
-TEST_F(LockPredictionTest, OnlyABusyNodeDefersTheRequestsOfAReclaim) {
-  pass_scratch_files(2);
-  EXPECT_EQ(probes_.get_count("fs.reclaim_requests_deferred"), 0);
-  EXPECT_EQ(get_node(0).get_status().filesystem.orphan_count, 0);
-  pass_scratch_files(8);
-  EXPECT_GT(probes_.get_count("fs.reclaim_requests_deferred"), 0);
-  cluster_->advance_clock(1s);
-  EXPECT_EQ(get_node(0).get_status().filesystem.orphan_count, 0);
-}
-
-TEST_F(LockPredictionTest, DeferredReclaimLeavesTheFileToItsLastReader) {
-  pass_scratch_files(6);
-  const ProbeCounter probes;
-  const InodeId file = require_value(get_node(0).create_file("/shared/file"));
-  require_value(get_node(1).open_file("/shared/file"));
-  ASSERT_OK(get_node(0).unlink_file("/shared/file"));
-  ASSERT_OK(get_node(0).write_data(file, 0, "data"));
-  get_node(0).close_file(file);
-  ASSERT_EQ(probes.get_count("fs.reclaim_requests_deferred"), 1);
-  cluster_->advance_clock(2s);
-  EXPECT_EQ(get_node(1).read_data(file, 0, kKiB), "data");
-  get_node(1).close_file(file);
-  cluster_->advance_clock(20ms);
-  EXPECT_EQ(get_node(0).get_status().filesystem.orphan_count, 0);
+  EXPECT_EQ(get_node(1).get_status().locks.cached_lock_count, lock_count + 1);
 }
 
 TEST_F(LockPredictionTest, KeepsTheInodeLockForAProgramThatUsesTheFileAfterOpeningIt) {

@@ -95,9 +95,7 @@ void ReferenceTable::drop(InodeId id, uint64_t count) {
     volume_.locks.release_when_idle(make_lock_name(LockType::kOpen, id.number));
   } else if (is_shared && inode && inode->get_fields().link_count == 0 &&
              get_cached_mode(volume_.locks, inode_lock) == LockMode::kProtectedRead) {
-    // The reclaimer needs both next.
-    volume_.locks.try_downconvert(inode_lock, LockMode::kNull);
-    volume_.locks.try_downconvert(make_lock_name(LockType::kOpen, id.number), LockMode::kNull);
+    volume_.locks.try_downconvert(inode_lock, LockMode::kNull);  // The reclaimer needs it next.
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/scope_exit.h"
-#include "dlm/lock_watch.h"
 #include "fs/request_waits.h"
 #include "runtime/combinators.h"
 
@@ -158,12 +157,6 @@ void OpenFiles::record_close(InodeId id) {
   pusher_.discard_push(id.number);
   if (watches_.is_watching(id.number)) {
     pages_.start_invalidation(id);
-    // The last reference of an orphan ends next, and releases its inode lock at the same master.
-    if (const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-        inode && inode->get_fields().link_count == 0) {
-      volume_.locks.defer_next_message(
-          make_watch_name(make_lock_name(LockType::kInode, id.number)));
-    }
     watches_.release_locks(id.number);
   }
 }

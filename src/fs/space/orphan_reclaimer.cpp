@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fs/policy/hint.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -18,12 +17,6 @@ constexpr size_t kMaxDeferredCount = 8192;
 constexpr Duration kMaxResumedDeferral = 10s;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
-// The lock requests for an orphan can be deferred if it has at most this many blocks,
-constexpr uint64_t kMaxDeferredRequestBlockCount = kMiB / kBlockSize;
-// is among this many latest ones that other nodes have referenced,
-constexpr size_t kMaxDeferredRequestCount = 16;
-// and the node has removed this many files within kIdleReferenceDelay.
-constexpr size_t kMinRecentOrphanCount = 4;
 
 WrappingTime to_wrapping_time(WallTime time) {
   return std::chrono::duration_cast<WrappingTime>(time.time_since_epoch());
@@ -85,12 +78,11 @@ void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
 }
 
 void OrphanReclaimer::handle_reference_drop(InodeId id) {
-  if (references_.find(id.number)) {
+  if (private_orphans_.empty() || references_.find(id.number)) {
     return;
   }
   const std::optional<PrivateOrphan> orphan = take_private_orphan(id);
   if (!orphan) {
-    defer_lock_requests(id);
     return;
   }
   if (!try_free_at_once(*orphan)) {
@@ -101,34 +93,6 @@ void OrphanReclaimer::handle_reference_drop(InodeId id) {
   if (private_orphans_.empty()) {
     space_.record_idle_moment();
   }
-}
-
-bool OrphanReclaimer::has_recent_reclaim(InodeId id) const {
-  size_t count = 0;
-  for (auto orphan = pending_orphans_.rbegin();
-       orphan != pending_orphans_.rend() && count < kMaxDeferredRequestCount; ++orphan, ++count) {
-    if (orphan->id == id) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// A node that keeps removing scratch files soon sends a message to every master. The other nodes
-// have then usually closed the file too, and need no callback.
-void OrphanReclaimer::defer_lock_requests(InodeId id) {
-  const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-  if (!inode || inode->get_fields().link_count > 0 ||
-      inode->get_fields().block_count > kMaxDeferredRequestBlockCount ||
-      space_.is_short_of_space() || !has_recent_reclaim(id) ||
-      !apply_hint(volume_, recent_orphans_.size() >= kMinRecentOrphanCount)) {
-    return;
-  }
-  count_probe("fs.reclaim_requests_deferred");
-  const LockName inode_lock = make_lock_name(LockType::kInode, id.number);
-  volume_.locks.prefetch(inode_lock, LockMode::kExclusive);
-  volume_.locks.defer_next_message(inode_lock);
-  volume_.locks.defer_next_message(make_lock_name(LockType::kOpen, id.number));
 }
 
 std::optional<OrphanReclaimer::PrivateOrphan> OrphanReclaimer::take_private_orphan(InodeId id) {

@@ -78,8 +78,6 @@ class OrphanReclaimer {
   };
 
   std::optional<PrivateOrphan> take_private_orphan(InodeId id);
-  [[nodiscard]] bool has_recent_reclaim(InodeId id) const;
-  void defer_lock_requests(InodeId id);
   bool try_free_at_once(const PrivateOrphan& orphan);
   void spawn_reclaim(const PrivateOrphan& orphan);
   Task<> wait_for_backlog();
