@@ -39,8 +39,8 @@ An audit of 1.2.0 listed 21 exemptions and weakened tests. A model that had writ
 
 | Test | Change | Verdict |
 |---|---|---|
-| `new_job_barred_after_loss` | Its mapping got a cached page | Restored: both variants run |
-| `untraced_calls_after_remote_change` | No `chown` before the calls that change the size | Restored: both variants run |
+| `new_job_denied_after_loss` | Its mapping got a cached page | Restored: both variants run |
+| `uninspectable_calls_after_remote_change` | No `chown` before the calls that change the size | Restored: both variants run |
 | `fsck_ignores_backup_superblock` | Expects a field of the report instead of a failure | Weaker, as fsck now only warns |
 | `adopter_restart_frees_open_orphan --unmount` | The holder resumes during the unmount, not after the remount | Weaker. The unmount now outlasts the grace period |
 | `moved_lost_file_blocks_rename` | The move precedes the rejoin | Needed, since it now fails afterward |

@@ -25,7 +25,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
-  An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_lapse.md) after that has become stale.
+  An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
 - A node of an earlier release, or one that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
@@ -66,7 +66,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
 - The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
-- During a lapse of the lease, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
+- During a lease expiry, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.
   Each file gets a forced size update.
 - The resident size exceeds 1.4 times `cache_size` plus 64 MiB in two cases. 100,000 open orphans take 429 MiB at `256M`, and 491 MiB after a crash of the daemon.
@@ -96,7 +96,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
   during an outage of the whole disk if half of those members are also unreachable.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
-- A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is untraced, or uses io_uring or priority inheritance.
+- A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is uninspectable, or uses io_uring or priority inheritance.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - SQLite once reported `file is not a database` on a resumed, evicted node with `writeback`. Not traced.
@@ -111,15 +111,15 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 ### Names and permissions
 
 - Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins.
-- Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/untraced_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
-- An untraced caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
+- Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/uninspectable_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
+- An uninspectable caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
   Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
-- An untraced change of a name that depends on supplementary groups [gives `ESTALE`](bugs/untraced_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
+- An uninspectable change of a name that depends on supplementary groups [gives `ESTALE`](bugs/uninspectable_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
 - After a killed `enable-acls` beside a member of 1.2.1, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
-- A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is untraced.
+- A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is uninspectable.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file.
-  If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an untraced `fallocate` or copy has cleared.
+  If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an uninspectable `fallocate` or copy has cleared.
 - `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)). For an absent name, that is 10 s.
 - `check_moved_inode()` answers some revalidations of hard links with `EINTR`, to keep the mounts on their dentries. The kernel hides the call, but does not force that error.
@@ -154,7 +154,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A node whose daemon does not run inflates no size. Without a lease, a `SEEK_END` lock uses the last size seen.
 - Descriptors that 1.1.1 opened do not count for `ETXTBSY`, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
-- A lasting file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
+- A persistent file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
   nodes only when its first write or its close returns, or after 200 ms; after up to 1 s while unlinks are queued there or a
   node is unreachable. In those states, the unlink of such a file that is still open and unwritten can lag by 1 s too. If its node dies in
   between, the name can survive without the time ([directory times](directory-times.md), [backlog](directory-backlog.md)).
@@ -180,7 +180,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
 
-- Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow untraced read into one, is lost.
+- Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow uninspectable read into one, is lost.
 - Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
 - Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
 
@@ -197,7 +197,7 @@ Tester models reported these on a development version whose commits are lost. Th
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
 - No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
-  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as lasting ones, which would sustain the overload; that is not traced. The sanitizers have not run.
+  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
@@ -222,7 +222,7 @@ Tester models reported these on a development version whose commits are lost. Th
   A kill during a pause of 28 s gave 28.9 s in three runs on saturated CPUs, and 30.6 s in one, which was not traced.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost.
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
-  lasting change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
+  persistent change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
   or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
 - Without a free inode, a pending name [of 1.2.0, or one that needs two splits](bugs/full_volume_listing_hangs.md), makes listings of its directory
   wait until one is freed, and the unmount or upgrade of the creator fails.
@@ -238,7 +238,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   reach the nodes that have it open ([numbers](read-forwarding.md)).
 - On 8 cores, a scratch file takes up to 4.6 times as long beside 8 streams, against a target of 3. Beside readers, that is slower than
   1.1.1 ([streams](stream-threads.md)).
-- Exact times cost about half the rate at which 8 nodes add lasting names to one directory, and a lost node that had the
+- Exact times cost about half the rate at which 8 nodes add persistent names to one directory, and a lost node that had the
   times cached stalls such changes until its eviction. The publish comparison in
   `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
 - On Linux 6.6 to 6.15, each `read` of a node with writable pages first inspects its caller in `/proc`. Not measured ([mapped reads](mapped-reads.md)).
@@ -272,7 +272,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores.
   Their own gain was not measured on 32 cores, and nothing reports an outdated profile. A scratch file takes 27 coroutine frames against a
   budget of 20. Slabs replace its `malloc` calls, but it allocates as many objects as before.
-- A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A lasting create among scratch files
+- A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A persistent create among scratch files
   takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
 - A background call takes about 2.9 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
   files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
@@ -349,7 +349,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   reach the kernel during the drain for an upgrade.
 - Exact directory times weakened three tests. `DirectoryContentionTest.NoSplit*` first take the times from the node that
   they pause, so they no longer bound the stall after the loss of a node that has read the directory's attributes.
-  `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a lasting change, instead of 0.
+  `LockCachingTest.LookupOfABusySharedDirectoryRevokesOnlyItsTimes` allows 4 messages after a persistent change, instead of 0.
 - Much of the [audit of the handover](handover-audit.md) was only read, and that of `SlotAdopter` has no test.
 - Three fixes for a [foreign `/proc`](bugs/foreign_proc_hang.md) have no test. The fallbacks for older kernels in the [eviction of names](bugs/file_mount_detached.md) and in the
   [device check of an upgrade](bugs/upgrade_wrong_device.md) have not run on one.

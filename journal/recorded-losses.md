@@ -33,7 +33,7 @@ A running program compares `data_version` instead of a hash of its block numbers
 |---|---|
 | Classify at the first change, and probe each description (1.2.1) | Missed descendants without the descriptor. A probe failed for a locked or shared page, and then denied a new job |
 | One scan of `/proc` that all requests wait for | A process that is blocked on another filesystem stalls the mount |
-| Scan again after a restart | Denies the jobs that opened the file since. The prototype failed `new_job_barred_after_loss` |
+| Scan again after a restart | Denies the jobs that opened the file since. The prototype failed `new_job_denied_after_loss` |
 | List the processes at the loss, and scan each before its next open or change | Chosen. The lists of denied and unscanned processes survive restarts and upgrades |
 
 The parent links in `/proc` miss `sh -c 'job &'`, whose parent has exited. The process event connector reports every fork before the

@@ -8,7 +8,7 @@
 
 **Fix.** After it drops pages that were dirty, `DroppedPageMonitor` inspects the processes that have read
 pages of the file. If one maps it and has a readable `O_DIRECT` descriptor of another filesystem, it [reports
-a possible loss](untraced_mapped_read_lost.md). Delaying the drop while a thread is in such a read was
+a possible loss](uninspectable_mapped_read_lost.md). Delaying the drop while a thread is in such a read was
 rejected: the read can start and end between two inspections, and AIO has no thread.
 
 This is an error, not the right result. The loss stays silent if `mmap` drops only one dirty

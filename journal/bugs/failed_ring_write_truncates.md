@@ -9,7 +9,7 @@ for io_uring only after a WRITE with `O_DIRECT`.
 
 **Fix:** It refuses each truncation by io_uring unless a ring of the process has `IORING_OP_FTRUNCATE`, and records
 every failed WRITE. After `EFAULT`, which sends no WRITE, a caller that is untraced or has such an entry needed
-[another fix](untraced_efault_write_truncates.md).
+[another fix](uninspectable_efault_write_truncates.md).
 
 **Cost:** An untraced caller's own `ftruncate` to the cached size, right after its failed write, fails once with
 `EAGAIN`.

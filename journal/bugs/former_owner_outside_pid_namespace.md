@@ -14,6 +14,6 @@ that has stored the last permissions.
 
 **Cost:** A caller with unknown credentials and another user ID cannot use `CAP_FOWNER` or `CAP_CHOWN` on a
 file whose permissions have changed while the kernel knew it. One with user ID 0 and without those
-capabilities needed [another fix](untraced_root_acts_as_owner.md).
+capabilities needed [another fix](uninspectable_root_acts_as_owner.md).
 
 **Test:** `tests/scenarios/regressions/permissions/former_owner_outside_pid_namespace.py`.

@@ -11,7 +11,7 @@ unrecognized call counted as a read into private memory.
 **Fix.** `translate_i386_call` converts the number and the offset for every user of
 `read_blocked_system_call`, and vectors and AIO lists are read with 32-bit words. The ABI comes from
 `/proc/TID/auxv`, since reading the executable could send requests. Workers are recognized by `PF_IO_WORKER`.
-Any other unrecognized call is [reported](untraced_mapped_read_lost.md). The check for `EDEADLK` has its own
+Any other unrecognized call is [reported](uninspectable_mapped_read_lost.md). The check for `EDEADLK` has its own
 parser, and still knows only native calls.
 
 **Cost.** One more read of `/proc` for each located READ, and another for a caller below 4 GiB (counted).

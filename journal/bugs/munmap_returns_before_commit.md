@@ -17,7 +17,7 @@ takes a minute for 256 MiB.
 A thread in `fuse_set_nowrite` waits for the withheld reply and stops further write-backs, without a request.
 After 250 ms without a write-back, the rest of that invalidation therefore commits page by page.
 
-Later fixes cover [a crash during `munmap`](crash_tears_stores.md) and [a lapse of the lease](munmap_after_lease_lapse.md).
+Later fixes cover [a crash during `munmap`](crash_tears_stores.md) and [a lapse of the lease](munmap_after_lease_expiry.md).
 Before Linux 6.16 the kernel copies a page and ends its write-back
 at once, so `munmap` waits for no reply (from the source; not run).
 

@@ -8,7 +8,7 @@ of [lmdb_loses_commits](lmdb_loses_commits.md).
 **Cause.** Any small locked file was flushed every 100 ms, and FUSE pins a buffer without `O_DIRECT`.
 
 **Fix.** Only a lock on a bounded byte range makes a file shared memory. After any drop, a thread that is
-still reading from another FUSE mount into the mapping causes a [report](untraced_mapped_read_lost.md). A read
+still reading from another FUSE mount into the mapping causes a [report](uninspectable_mapped_read_lost.md). A read
 that ends before that inspection is still lost silently, also under a byte-range lock.
 
 **Cost.** A read of `/proc` for each thread of the mapping processes at each drop of dirty pages (counted).

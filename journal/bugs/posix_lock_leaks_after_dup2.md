@@ -7,7 +7,7 @@
 **Cause.** No unlock reaches the daemon. At the FLUSH, the descriptor's number already refers to the same file
 again, so the daemon takes it for open.
 
-**Fix.** If the owner has closed a descriptor of the file during the wait, a [probe](new_job_barred_after_loss.md) after the grant
+**Fix.** If the owner has closed a descriptor of the file during the wait, a [probe](new_job_denied_after_loss.md) after the grant
 compares the file handle of the call's descriptor with that of the request. The lock still stays if the daemon may not attach to the caller,
 or if the `dup2` falls between the caller's entry into `fcntl` and the arrival of its request. Its next `close` of the file ends it.
 

@@ -1,6 +1,6 @@
 # Reads into a mapping fail on healthy nodes
 
-**Found by.** The model that fixed [untraced_mapped_read_lost](untraced_mapped_read_lost.md) noted it.
+**Found by.** The model that fixed [uninspectable_mapped_read_lost](uninspectable_mapped_read_lost.md) noted it.
 Another model reproduced it.
 
 **Symptom.** Beside a remote `stat`, the read or its `msync` failed for 18 of 50 untraced reads, and for all 50

@@ -3,7 +3,7 @@
 **Found by:** The reviewer of the size and append fixes, a model.
 
 **Symptom:** Records were lost in a third of 60 files. The fix of
-[untraced_append_overwrites](untraced_append_overwrites.md) had introduced this.
+[uninspectable_append_overwrites](uninspectable_append_overwrites.md) had introduced this.
 
 **Cause:** The program had reused the iovec, so no submission matched. The refusal then led to
 [failed_ring_write_truncates](failed_ring_write_truncates.md).

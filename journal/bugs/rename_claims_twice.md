@@ -19,7 +19,7 @@ target overwrote.
 Without the stack (no root, or a caller outside the PID namespace), the daemon infers a revalidation from its
 table. In a build without the inspection, names that six threads moved back and forth got a false `ESTALE` or
 `EEXIST` in up to 1% of the calls. Beside `stat` loops on both names, up to 2 of 130 directory renames still
-returned a false success. That needed [another fix](untraced_contended_renames.md).
+returned a false success. That needed [another fix](uninspectable_contended_renames.md).
 
 **Cost:** By count: one inspection of `/proc` on a worker and a second, cached lookup, for a LOOKUP that finds
 such an inode, or that has waited and directly follows the lookup of an unrelated name. With six threads on

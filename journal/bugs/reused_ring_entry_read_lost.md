@@ -8,7 +8,7 @@
 
 **Fix.** Such a READ fails with `EAGAIN` if its process has a writable mapping of a file with a recent
 write-back. One that may continue a larger read must not fail, because io_uring would then [misplace
-data](../mapped-reads.md#finding-the-submission); it is [reported by `fsync`](untraced_mapped_read_lost.md).
+data](../mapped-reads.md#finding-the-submission); it is [reported by `fsync`](uninspectable_mapped_read_lost.md).
 This is an error, not the right result: in the scenario, 0 to 11 of 250 reads succeed. A concurrent read of the
 same range can still be taken for the reused entry.
 

@@ -1,6 +1,6 @@
 # An untraced read into one mapped page is lost silently
 
-**Found by.** The model that fixed [untraced_mapped_read_lost](untraced_mapped_read_lost.md) noted it.
+**Found by.** The model that fixed [uninspectable_mapped_read_lost](uninspectable_mapped_read_lost.md) noted it.
 Another model reproduced it.
 
 **Symptom.** With a second `mmap` during each read, 5 of 5 were lost after `msync` and `fsync` had succeeded.

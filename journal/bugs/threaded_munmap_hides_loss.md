@@ -4,7 +4,7 @@
 
 **Symptom.** One thread stored, and another was in `munmap` when the lease lapsed. The job exited with status 0.
 
-**Cause.** `/proc` no longer shows such a mapping, and [the signal](munmap_after_lease_lapse.md) went only to the
+**Cause.** `/proc` no longer shows such a mapping, and [the signal](munmap_after_lease_expiry.md) went only to the
 thread of the first fault.
 
 **Fix.** It goes to each process that has faulted on the file and has a thread in `munmap`.

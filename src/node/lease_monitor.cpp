@@ -37,12 +37,12 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
       lease_extended.notify_all();
     }
     co_await sleep_until(std::min(expiry, loop.get_time() + kLeasePollInterval));
-    if (const Duration lapse = loop.get_time() - incarnation.get_lease_expiry();
-        lapse >= 0s && incarnation.get_lease_expiry() == expiry) {
+    if (const Duration time_since_expiry = loop.get_time() - incarnation.get_lease_expiry();
+        time_since_expiry >= 0s && incarnation.get_lease_expiry() == expiry) {
       log_warning(
-          "the lease lapsed {} ms ago, so calls stall: the disk has not completed a heartbeat, "
+          "the lease expired {} ms ago, so calls stall: the disk has not completed a heartbeat, "
           "or this process did not run",
-          lapse / 1ms);
+          time_since_expiry / 1ms);
     }
   }
 }

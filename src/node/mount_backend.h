@@ -36,7 +36,7 @@ class MountBackend {
   [[nodiscard]] virtual TimePoint get_lease_expiry() const = 0;
   // Returns when the lease is next extended.
   virtual Task<> wait_for_lease_renewal() = 0;
-  // True if the lease has lapsed although the other members have not evicted this node. If that
+  // True if the lease has expired although the other members have not evicted this node. If that
   // lasts, none of them can use the disk either.
   [[nodiscard]] virtual bool is_waiting_for_disk() = 0;
   // True if a member is a suspect or awaits its recovery.

@@ -1,5 +1,5 @@
-// The times of a shared directory: exact for lasting changes, and late by at most 1 s for those of
-// scratch files.
+// The times of a shared directory: exact for persistent changes, and late by at most 1 s for those
+// of scratch files.
 #include <fmt/ranges.h>
 
 #include "fs/directory/directory_times_value.h"
@@ -80,12 +80,12 @@ class DirectoryTimesTest : public SeededFilesystemTest {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DirectoryTimesTest, testing::Range<uint64_t>(1, 6));
 
-TEST_P(DirectoryTimesTest, LastingChangeShowsOnEveryNodeAtOnce) {
+TEST_P(DirectoryTimesTest, PersistentChangeShowsOnEveryNodeAtOnce) {
   start_shared_directory();
   expect_exact_changes_of_each_kind();
 }
 
-TEST_P(DirectoryTimesTest, LastingChangeShowsAlthoughAScratchChangeHasALaterClock) {
+TEST_P(DirectoryTimesTest, PersistentChangeShowsAlthoughAScratchChangeHasALaterClock) {
   start_shared_directory();
   for (size_t round = 0; round < 2 * kNodeCount; ++round) {
     use_scratch_file(round % kNodeCount);
@@ -100,7 +100,7 @@ TEST_P(DirectoryTimesTest, LastingChangeShowsAlthoughAScratchChangeHasALaterCloc
   }
 }
 
-TEST_P(DirectoryTimesTest, TimeOfALastingChangeSurvivesAPowerLoss) {
+TEST_P(DirectoryTimesTest, TimeOfAPersistentChangeSurvivesAPowerLoss) {
   start_shared_directory();
   ASSERT_OK(get_node(1).write_file("/shared/file", "data"));
   const Timestamp time = get_time(1);
@@ -171,7 +171,7 @@ TEST_P(DirectoryTimesTest, ScratchFilesKeepTheDirectorySharedWithoutItsTimesReco
   EXPECT_EQ(probes.get_count("fs.directory_unshared"), 0);
 }
 
-TEST_P(DirectoryTimesTest, FileForUpdateIsLastingInADirectoryWithoutScratchFiles) {
+TEST_P(DirectoryTimesTest, FileForUpdateIsPersistentInADirectoryWithoutScratchFiles) {
   start_shared_directory();
   expect_exact_change([&] {
     create_for_update(1, "file");
@@ -214,7 +214,7 @@ TEST_P(DirectoryTimesTest, FirstScratchFileOfADirectoryIsSoonKnownEverywhere) {
 }
 
 // Each unlink follows the creates of 32 later files, and 320 ms.
-TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesLasting) {
+TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesPersistent) {
   constexpr size_t kQueueLength = 32;
   start_shared_directory();
   use_scratch_file(1);
@@ -240,7 +240,7 @@ TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesLasting) {
   EXPECT_EQ(final_probes.get_count("fs.scratch_file_mispredicted"), kQueueLength);
 }
 
-TEST_P(DirectoryTimesTest, SlowDiskPathDoesNotMakeScratchFilesLasting) {
+TEST_P(DirectoryTimesTest, SlowDiskPathDoesNotMakeScratchFilesPersistent) {
   start_shared_directory();
   use_scratch_file(1);
   use_scratch_file(1);
@@ -253,7 +253,7 @@ TEST_P(DirectoryTimesTest, SlowDiskPathDoesNotMakeScratchFilesLasting) {
   cluster_->get_disk().set_path_latency(0s, get_node(1).get_host());
 }
 
-TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
+TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueArePersistent) {
   start_shared_directory();
   use_scratch_file(1);
   SimulatedNode& node = get_node(1);
@@ -265,7 +265,7 @@ TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueAreLasting) {
 }
 
 // The node is a suspect within 1 s, and is evicted after 5 s.
-TEST_P(DirectoryTimesTest, LastingChangeThatWaitsForALostNodeLetsReadersPass) {
+TEST_P(DirectoryTimesTest, PersistentChangeThatWaitsForALostNodeLetsReadersPass) {
   start_shared_directory();
   ASSERT_OK(get_node(1).write_file("/shared/first", ""));  // Takes the bucket from node 3.
   collect_times();

@@ -126,7 +126,7 @@ TEST_P(PendingNameTest, EveryOperationSeesAPendingName) {
   }
 }
 
-TEST_P(PendingNameTest, ExactlyOneOfConcurrentPendingAndLastingCreatesSucceeds) {
+TEST_P(PendingNameTest, ExactlyOneOfConcurrentPendingAndPersistentCreatesSucceeds) {
   for (int round = 0; round < 10; ++round) {
     std::deque<PendingCall<Entry>> calls;
     for (size_t index = 0; index < kNodeCount; ++index) {

@@ -49,7 +49,7 @@ TEST_F(UsagePublicationTest, ShortLivedFilesCauseNoHomeWriteBeforeTheCheckpoint)
   EXPECT_EQ(read_home_version(), version);
 }
 
-TEST_F(UsagePublicationTest, LastingFileShowsWithinTheIntervalAmongShortLivedOnes) {
+TEST_F(UsagePublicationTest, PersistentFileShowsWithinTheIntervalAmongShortLivedOnes) {
   for (int round = 0; round < 30; ++round) {
     ASSERT_OK(get_node(0).write_file(fmt::format("/{}", round), "data"));
     const uint64_t free_count = count_free_inodes(0);

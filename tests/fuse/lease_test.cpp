@@ -6,7 +6,7 @@ namespace {
 
 class LeaseTest : public MountedSession {
  protected:
-  void lapse_lease() { set_lease_expiry({}); }
+  void expire_lease() { set_lease_expiry({}); }
   void renew_lease() { set_lease_expiry(TimePoint::max()); }
 
   void detach_filesystem(const std::vector<InodeId>& lost_files = {}) {
@@ -48,7 +48,7 @@ class LeaseTest : public MountedSession {
 TEST_F(LeaseTest, StartsNoCallWithoutALease) {
   create_remotely("file", "old");
   const FileDescriptor file = open_file("file");
-  lapse_lease();
+  expire_lease();
   auto result = start_request(FUSE_WRITE, [&] { return write_text(file, "new"); });
   EXPECT_TRUE(is_pending(result));
   EXPECT_EQ(read_remotely("file"), "old");
@@ -57,11 +57,11 @@ TEST_F(LeaseTest, StartsNoCallWithoutALease) {
   EXPECT_EQ(read_remotely("file"), "new");
 }
 
-TEST_F(LeaseTest, WithholdsAResultComputedAfterTheLapseAndDoesNotCacheIt) {
+TEST_F(LeaseTest, WithholdsAResultComputedAfterTheLeaseExpiryAndDoesNotCacheIt) {
   create_remotely("file", "old");
   const FileDescriptor file = open_uncached_path("file");
   auto size = start_blocked_call("get_attributes", [&] { return get_status(file).st_size; });
-  lapse_lease();
+  expire_lease();
   unblock_calls();
   EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   EXPECT_TRUE(is_pending(size));
@@ -75,7 +75,7 @@ TEST_F(LeaseTest, RereadsAPageAfterWaitingForTheLease) {
   create_remotely("file", "old");
   const PrivateMapping mapping(open_file("file"), 3);
   auto fault = start_blocked_call("read", [&] { return mapping.read_byte(0); });
-  lapse_lease();
+  expire_lease();
   unblock_calls();
   EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   call_on_loop([&] { filesystem_.get_file("file").data = "new"; });
@@ -116,12 +116,12 @@ TEST_F(LeaseTest, AttributesFromALookupExpireWithTheLease) {
   EXPECT_EQ(size.get(), 4);
 }
 
-TEST_F(LeaseTest, DropsPagesWhenTheLeaseLapses) {
+TEST_F(LeaseTest, DropsPagesWhenTheLeaseExpires) {
   create_remotely("file", "data");
   const PrivateMapping mapping(open_file("file"), 4);
   ASSERT_EQ(mapping.read_byte(0), 'd');
   ASSERT_TRUE(mapping.is_first_page_cached());
-  lapse_lease();
+  expire_lease();
   EXPECT_TRUE(wait_until([&] { return !mapping.is_first_page_cached(); }));
 }
 
@@ -152,7 +152,7 @@ TEST_F(LeaseTest, FailsAMutationWhoseOutcomeIsUnknown) {
 TEST_F(LeaseTest, UndoesALookupWhoseReplyWasNeverSent) {
   const InodeId id = create_remotely("file");
   auto lookup = start_blocked_call("lookup", [&] { return open_file("file").is_valid(); });
-  lapse_lease();
+  expire_lease();
   unblock_calls();
   EXPECT_TRUE(wait_until([&] { return get_probe_count("frontend.reply_waited_for_lease") == 1; }));
   detach_filesystem();
@@ -276,7 +276,7 @@ TEST_F(RequestTimeoutTest, KeepsTheInodeOfAnAbandonedCall) {
   FileDescriptor file = open_file("file", O_RDWR | O_CREAT);
   ASSERT_EQ(::unlink(get_path("file").c_str()), 0);
   auto write = start_blocked_call("write", [&] { return write_text(file, "data"); });
-  lapse_lease();
+  expire_lease();
   EXPECT_EQ(write.get(), EIO);
   file = {};
   EXPECT_TRUE(wait_until([&] { return get_request_count(FUSE_FORGET) == 1; }));

@@ -98,7 +98,7 @@ TEST_F(PageWriterTest, LastWritableDescriptorUnpinsTheFile) {
   EXPECT_EQ(read_remotely("file"), "a...");
 }
 
-// A lapse of the lease answers the write-back before its outcome is known.
+// A lease expiry answers the write-back before its outcome is known.
 TEST_F(PageWriterTest, CloseWaitsForTheStoresAndReportsTheirLoss) {
   create_remotely("file", "....");
   const int descriptor = ::open(get_path("file").c_str(), O_RDWR | O_CLOEXEC);
@@ -167,7 +167,7 @@ TEST_F(PageWriterTest, OnlyASleepOnAPageCountsAsAWaitForItsLock) {
   EXPECT_EQ(::waitpid(child, nullptr, 0), child);
 }
 
-TEST_F(PageWriterTest, LeaseLapseKeepsStores) {
+TEST_F(PageWriterTest, LeaseExpiryKeepsStores) {
   create_remotely("file", "....");
   const SharedMapping mapping(open_file("file"), 4);
   mapping.store_text(0, "a");

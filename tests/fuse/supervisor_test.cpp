@@ -202,7 +202,7 @@ TEST_F(SupervisorTest, AbortsTheConnectionOfADaemonThatCannotExit) {
   EXPECT_THAT(read_file(log_path_), HasSubstr("signal 9"));
 }
 
-TEST_F(SupervisorTest, DropsPagesWhenTheLeaseOfAStoppedDaemonLapses) {
+TEST_F(SupervisorTest, DropsPagesWhenTheLeaseOfAStoppedDaemonExpires) {
   ASSERT_OK(start_mount(run_memory_daemon));
   const FileDescriptor file = open_file("pid");
   const std::string pid = read_text(file);

@@ -82,7 +82,7 @@ TEST_P(VictimTest, PausedNodeIsFencedAndHasNoLeaseOnResume) {
   EXPECT_TRUE(cluster.wait_for_members(survivors, 0s));
 }
 
-TEST_P(VictimTest, LapsedLeaseStallsWithoutEviction) {
+TEST_P(VictimTest, ExpiredLeaseStallsWithoutEviction) {
   const uint64_t epoch = cluster.get_view(0).epoch;
   const Duration start_time = cluster.get_time();
   cluster.get_disk().pause_commands(10s, victim.host);

@@ -15,7 +15,7 @@ constexpr TimePoint kStartTime(1h);
 const StallReport kStuck{StallJudge::kStuckTimeout, {9}, {}};
 
 // Returns the verdict once `reports` have lasted for the deadlock timeout.
-std::optional<Verdict> judge_lasting_reports(const Reports& reports, size_t member_count = 8) {
+std::optional<Verdict> judge_persistent_reports(const Reports& reports, size_t member_count = 8) {
   StallJudge judge;
   judge.judge_stalls(reports, member_count, false, kStartTime);
   return judge.judge_stalls(reports, member_count, false,
@@ -24,23 +24,23 @@ std::optional<Verdict> judge_lasting_reports(const Reports& reports, size_t memb
 
 TEST(StallJudgeTest, EvictsOnlyTheRootOfAChain) {
   Reports reports{{kFirst, {0s, {7}, {8}}}, {kSecond, {0s, {8}, {9}}}, {kThird, {13s, {9}, {}}}};
-  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+  EXPECT_EQ(judge_persistent_reports(reports), std::nullopt);
   reports[kThird] = kStuck;
-  EXPECT_EQ(judge_lasting_reports(reports), (Verdict{kThird, EvictionCause::kStuck}));
+  EXPECT_EQ(judge_persistent_reports(reports), (Verdict{kThird, EvictionCause::kStuck}));
 }
 
 TEST(StallJudgeTest, EvictsTheHolderOfTheLastLockOfACycleAndNoWaiterOutsideIt) {
   const Reports reports{
       {kFirst, {0s, {99}, {8}}}, {kSecond, {0s, {8}, {9}}}, {kThird, {0s, {9}, {8}}}};
   EXPECT_EQ(StallJudge().judge_stalls(reports, 8, false, kStartTime), std::nullopt);
-  EXPECT_EQ(judge_lasting_reports(reports), (Verdict{kThird, EvictionCause::kDeadlock}));
+  EXPECT_EQ(judge_persistent_reports(reports), (Verdict{kThird, EvictionCause::kDeadlock}));
 }
 
 TEST(StallJudgeTest, SparesACycleThatAlsoWaitsForSomethingElse) {
   Reports reports{{kFirst, {0s, {7}, {8}}}, {kSecond, {0s, {8}, {7, 9}}}};
-  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+  EXPECT_EQ(judge_persistent_reports(reports), std::nullopt);
   reports[kThird] = {0s, {9}, {}};  // It waits for the disk.
-  EXPECT_EQ(judge_lasting_reports(reports), std::nullopt);
+  EXPECT_EQ(judge_persistent_reports(reports), std::nullopt);
 }
 
 TEST(StallJudgeTest, DisturbanceRestartsTheDeadlockTimeout) {
@@ -54,8 +54,8 @@ TEST(StallJudgeTest, DisturbanceRestartsTheDeadlockTimeout) {
 
 TEST(StallJudgeTest, EvictsNobodyIfManyMembersStall) {
   const Reports reports{{kFirst, {5s, {7}, {}}}, {kSecond, {5s, {8}, {}}}, {kThird, kStuck}};
-  EXPECT_EQ(judge_lasting_reports(reports, 59), std::nullopt);
-  EXPECT_TRUE(judge_lasting_reports(reports, 60));
+  EXPECT_EQ(judge_persistent_reports(reports, 59), std::nullopt);
+  EXPECT_TRUE(judge_persistent_reports(reports, 60));
 }
 
 TEST(StallJudgeTest, EvictsTwicePerMinuteAndNeverDuringADisturbance) {

@@ -124,7 +124,7 @@ TEST_F(SealedFileTest, FencedWriterChangesNothing) {
 }
 
 // An inflated size would add the zeros of the last page to the result.
-TEST_F(SealedFileTest, StaysExactThroughAnUpgradeACrashAndALapseOfTheLease) {
+TEST_F(SealedFileTest, StaysExactThroughAnUpgradeACrashAndALeaseExpiry) {
   ASSERT_TRUE(start_cluster(2));
   write_file(get_path(0, "file"), data_);
   ASSERT_EQ(seal_path(get_path(0, "file")), 0);

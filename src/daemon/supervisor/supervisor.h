@@ -47,9 +47,9 @@ struct SupervisorCallbacks {
 // Mounts, forks the daemon, and returns its result once it has ended. The calling process must have
 // one thread, and should exit next.
 //
-// Forwards termination signals to the daemon, and drops the kernel's pages when the lease lapses or
-// the daemon ends. If the daemon fails after report_ready() and before it starts to leave, another
-// one replaces it. Where that is impossible, the mount stays and fails every call, so that
+// Forwards termination signals to the daemon, and drops the kernel's pages when the lease expires
+// or the daemon ends. If the daemon fails after report_ready() and before it starts to leave,
+// another one replaces it. Where that is impossible, the mount stays and fails every call, so that
 // applications cannot write to the directory beneath it.
 Result<> run_supervisor(const KernelMountOptions& options, const SupervisorCallbacks& callbacks);
 

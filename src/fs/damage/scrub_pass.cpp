@@ -16,7 +16,7 @@ constexpr uint64_t kPartsPerSecond = 4 * kWorkerCount;
 constexpr Duration kMaxRateCredit = 100ms;
 
 // The scrub continues past such a failure of a change. It repeats the change after any other.
-bool is_lasting_failure(const Error& error) {
+bool is_persistent_failure(const Error& error) {
   return is_damage(error) || error.code == ENOSPC || error.code == ESTALE || error.code == EBUSY ||
          error.code == ENAMETOOLONG;
 }
@@ -153,7 +153,7 @@ Task<Result<PartCheck>> ScrubPass::check_part(InodePart part) {
     }
   } else if (check.unverified_block_count > 0 && state_.options.adds_checksums) {
     const Result<uint64_t> count = co_await add_checksums(services_, id, part.key, check.next_key);
-    if (!count && !is_lasting_failure(count.error())) {
+    if (!count && !is_persistent_failure(count.error())) {
       co_return Failure(count.error());
     }
     const uint64_t added_count = count.value_or(0);
@@ -202,7 +202,7 @@ Task<Result<>> ScrubPass::repair_directory(InodeId id) {
   state_.repaired_directory = id;
   CO_TRY(co_await save_state_());
   const Result<> result = co_await rebuild_directory(services_, id, is_stopping_);
-  if (result || is_lasting_failure(result.error())) {
+  if (result || is_persistent_failure(result.error())) {
     state_.repaired_directory = {};
   }
   co_return result;
@@ -212,7 +212,7 @@ Task<Result<bool>> ScrubPass::run_repair(InodeId id, Task<Result<>> repair) {
   const Result<> result = co_await repair;
   if (result) {
     ++state_.repair_count;
-  } else if (is_lasting_failure(result.error())) {
+  } else if (is_persistent_failure(result.error())) {
     log_error("cannot repair inode {}: {}", id.number, result.error().to_string());
   } else {
     co_return Failure(result.error());

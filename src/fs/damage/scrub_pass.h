@@ -37,7 +37,7 @@ class ScrubPass {
   Task<Result<bool>> handle_damage(InodeId id, uint64_t key, Damage damage);
   Task<Result<>> handle_damaged_inode(InodeId parent, BucketEntry entry, Error cause);
   Task<Result<>> repair_directory(InodeId id);
-  // Returns false if `repair` has failed for a lasting reason.
+  // Returns false if `repair` has failed for a persistent reason.
   Task<Result<bool>> run_repair(InodeId id, Task<Result<>> repair);
 
   const NamespaceServices& services_;

@@ -33,7 +33,7 @@ class Directory : public Serializable {
   SectorPtr times_sector;
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
   TimePoint next_writer_check = TimePoint::min();    // For the end of sharing.
-  bool has_lasting_candidate = false;                // The last one of ScratchPredictor.
+  bool has_persistent_candidate = false;             // The last one of ScratchPredictor.
   TimePoint delayed_unlink_time = TimePoint::min();  // Likewise.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;

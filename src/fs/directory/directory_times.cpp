@@ -162,7 +162,7 @@ Timestamp DirectoryTimes::choose_change_time(const Directory& directory) {
   return std::max(now, add_nanosecond(previous_time));
 }
 
-Task<Result<>> DirectoryTimes::lock_for_lasting_change(LockedDirectory& directory) {
+Task<Result<>> DirectoryTimes::lock_for_persistent_change(LockedDirectory& directory) {
   CO_TRY(co_await lock_for_reading(directory));
   if (!directory.is_exclusive()) {
     CO_TRY(co_await lock_record_unless_reached(directory, choose_change_time(*directory)));

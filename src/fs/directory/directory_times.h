@@ -1,6 +1,6 @@
 // The modification time of directories. That of a shared one is in its times record, which readers
-// cache under the kDirectoryTimes lock, and which a lasting change updates before it returns. Only
-// the changes of scratch files bypass the lock. See journal/directory-times.md.
+// cache under the kDirectoryTimes lock, and which a persistent change updates before it returns.
+// Only the changes of scratch files bypass the lock. See journal/directory-times.md.
 #pragma once
 
 #include <set>
@@ -31,10 +31,10 @@ class DirectoryTimes : private LockHooks {
 
   // Call it under the locks of all buckets and inodes that the operation changes, so that a node
   // that sees the new time cannot see the old entries.
-  Task<Result<>> lock_for_lasting_change(LockedDirectory& directory);
-  // Belongs to the step that changes an entry. A lasting change starts its commit. That of a
-  // scratch file needs no lock_for_lasting_change(), and returns the time if other nodes may see it
-  // late.
+  Task<Result<>> lock_for_persistent_change(LockedDirectory& directory);
+  // Belongs to the step that changes an entry. A persistent change starts its commit. That of a
+  // scratch file needs no lock_for_persistent_change(), and returns the time if other nodes may see
+  // it late.
   std::optional<Timestamp> record_change(const LockedDirectory& directory, bool is_scratch_file);
   // False if no node has recently used a scratch file in the shared `directory`.
   bool may_have_scratch_files(const Directory& directory);

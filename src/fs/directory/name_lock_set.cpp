@@ -46,7 +46,7 @@ Task<Result<>> NameLockSet::lock_subdirectories(std::span<LockedName> names, Loc
 
 Task<Result<>> NameLockSet::lock_times() {
   for (auto& [number, directory] : guards_.directories) {
-    CO_TRY(co_await services_.times.lock_for_lasting_change(directory));
+    CO_TRY(co_await services_.times.lock_for_persistent_change(directory));
   }
   co_return {};
 }

@@ -40,7 +40,7 @@ class NameLockSet {
   // Fails with EINVAL, or with ENOTEMPTY for a removed name, if a named directory contains the
   // parent of the other name.
   Task<Result<>> lock(std::span<LockedName> names);
-  // Follows the last check of the operation: see DirectoryTimes::lock_for_lasting_change().
+  // Follows the last check of the operation: see DirectoryTimes::lock_for_persistent_change().
   Task<Result<>> lock_times();
   void unlock() {
     guards_ = {};

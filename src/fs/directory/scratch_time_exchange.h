@@ -35,7 +35,7 @@ class ScratchTimeExchange {
  public:
   // The delay of a time at its writer, and again at the coordinator.
   static constexpr Duration kBatchDelay = 200ms;
-  // The same for the first time of a directory, until which all creates there count as lasting.
+  // The same for the first time of a directory, until which all creates there count as persistent.
   static constexpr Duration kFirstTimeDelay = 5ms;
 
   struct ScratchTimes {

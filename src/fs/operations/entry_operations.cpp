@@ -223,7 +223,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   }
   NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
   if (!vacant.is_scratch_file) {
-    CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
+    CO_TRY(co_await services.times.lock_for_persistent_change(vacant.directory));
   }
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
@@ -397,7 +397,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   CO_TRY(services.losses.check_publication(*inode));
   ProjectChange project = CO_TRY(
       co_await prepare_project_change(services.quotas, *inode, std::nullopt, rules.project_id));
-  CO_TRY(co_await services.times.lock_for_lasting_change(vacant.directory));
+  CO_TRY(co_await services.times.lock_for_persistent_change(vacant.directory));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   record_logged_change(services.volume, receipt, id);
@@ -435,7 +435,7 @@ Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, st
   CO_TRY(run_name_check(check, rules, inode ? inode->inode.get() : nullptr));
   const bool is_scratch_file = services.scratch.take_scratch_file(id, *locked.directory, hash);
   if (!is_scratch_file) {
-    CO_TRY(co_await services.times.lock_for_lasting_change(locked.directory));
+    CO_TRY(co_await services.times.lock_for_persistent_change(locked.directory));
   }
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
 

@@ -41,12 +41,12 @@ ScratchPredictor::ScratchPredictor(Volume& volume, DirectoryCache& directories,
 }
 
 bool ScratchPredictor::predict_pending_name(const NewFile& file) const {
-  return can_be_scratch_file(file) && !was_last_candidate_lasting_;
+  return can_be_scratch_file(file) && !was_last_candidate_persistent_;
 }
 
 // In a shared directory a wrong prediction shows on other nodes, so it needs evidence.
 bool ScratchPredictor::predict_scratch_file(const LockedDirectory& directory, const NewFile& file) {
-  return can_be_scratch_file(file) && !directory->has_lasting_candidate &&
+  return can_be_scratch_file(file) && !directory->has_persistent_candidate &&
          (!directory->get_fields().is_shared ||
           (!directory.is_exclusive() && times_.may_have_scratch_files(*directory)));
 }
@@ -70,7 +70,7 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
   const auto found = candidates_.find(id.number);
   if (found == candidates_.end() || found->second.id != id ||
       found->second.parent != parent.get_id() || found->second.name_hash != name_hash ||
-      found->second.is_lasting) {
+      found->second.is_persistent) {
     return false;
   }
   const TimePoint now = volume_.get_loop().get_time();
@@ -81,13 +81,13 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
   if (age >= kQueuedUnlinkDelay) {
     parent.delayed_unlink_time = now;
   }
-  parent.has_lasting_candidate &= !is_scratch_file;
-  was_last_candidate_lasting_ &= !is_scratch_file;
+  parent.has_persistent_candidate &= !is_scratch_file;
+  was_last_candidate_persistent_ &= !is_scratch_file;
   return is_scratch_file;
 }
 
 // In a queue, the life of each name overlaps the delayed unlinks of others. The loss of a node
-// stalls unlinks too, and a lasting change would wait for its recovery.
+// stalls unlinks too, and a persistent change would wait for its recovery.
 bool ScratchPredictor::may_have_queued_unlink(const Candidate& candidate,
                                               const Directory& parent) const {
   return volume_.view->has_unreachable_node() ||
@@ -100,9 +100,9 @@ Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
     co_return {};
   }
   Candidate& candidate = candidates_.at(id.number);
-  candidate.is_lasting = was_last_candidate_lasting_ = true;
+  candidate.is_persistent = was_last_candidate_persistent_ = true;
   if (const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number)) {
-    parent->has_lasting_candidate = true;
+    parent->has_persistent_candidate = true;
   }
   pending_names_.start_insertion(candidate.parent, candidate.name_hash);
   volume_.log.start_commit();

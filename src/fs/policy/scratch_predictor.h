@@ -8,9 +8,9 @@
 namespace rollfs {
 
 // A candidate is a regular file that this node has just created for reading and writing. Its name
-// proves lasting if the file is written, synchronized or closed, or stays for kMaxNameDuration.
-// The last is no proof while unlinks queue for the kernel's lock on the directory: slower, lasting
-// changes would keep that queue from ever draining. See journal/directory-backlog.md.
+// proves persistent if the file is written, synchronized or closed, or stays for kMaxNameDuration.
+// The last is no proof while unlinks queue for the kernel's lock on the directory: slower,
+// persistent changes would keep that queue from ever draining. See journal/directory-backlog.md.
 class ScratchPredictor {
  public:
   static constexpr Duration kMaxNameDuration = 200ms;
@@ -31,7 +31,7 @@ class ScratchPredictor {
   [[nodiscard]] bool has_late_time(InodeId id) const {
     return is_candidate(id) && candidates_.at(id.number).late_time.has_value();
   }
-  // Takes the name of a candidate for lasting, and returns when all nodes see its time.
+  // Takes the name of a candidate for persistent, and returns when all nodes see its time.
   Task<Result<>> confirm_name(InodeId id);
   void start_confirmation(InodeId id);
   Task<Result<>> confirm_all_names();
@@ -50,7 +50,7 @@ class ScratchPredictor {
     TimePoint creation_time;
     std::optional<Timestamp> late_time;
     WriteAheadLog::CommitMark creation_mark;
-    bool is_lasting = false;  // It remains only until `late_time` is published.
+    bool is_persistent = false;  // It remains only until `late_time` is published.
   };
 
   [[nodiscard]] bool may_have_queued_unlink(const Candidate& candidate,
@@ -64,7 +64,7 @@ class ScratchPredictor {
   DirectoryTimes& times_;
   PendingNames& pending_names_;
   boost::unordered_flat_map<RecordNumber, Candidate> candidates_;
-  bool was_last_candidate_lasting_ = false;  // In any directory.
+  bool was_last_candidate_persistent_ = false;  // In any directory.
   WaitQueue candidate_added_;
   TaskScope tasks_;
 };

@@ -77,7 +77,7 @@ class BlockPool {
     return ranges_.size() - get_reserved_entry_count() + quarantine_.size() +
            claimed_ranges_.size() + unusable_ranges_.size();
   }
-  // True if further lasting reservations could congest the slot table.
+  // True if further persistent reservations could congest the slot table.
   [[nodiscard]] bool has_fragmented_reservations() const {
     return get_reserved_entry_count() > kMaxReservedEntryCount;
   }

@@ -68,7 +68,7 @@ bool MappedReadWriter::may_be_continuation(const Request& request) const {
              std::pair(request.header.nodeid, request.get_argument<fuse_read_in>().offset);
 }
 
-void MappedReadWriter::record_untraced_read() {
+void MappedReadWriter::record_uninspectable_read() {
   for (const auto& [number, inode] : mapped_files_) {
     dropped_pages_.record_unlocated_read(inode);
   }
@@ -142,7 +142,7 @@ Task<Result<>> MappedReadWriter::write_data(Filesystem& filesystem, const Pendin
   std::optional<std::vector<ReadDestination>> found =
       co_await find_destinations(request, get_total_size(data));
   if (!found) {
-    record_untraced_read();
+    record_uninspectable_read();
     co_return {};
   }
   std::vector<ReadDestination>& destinations = *found;

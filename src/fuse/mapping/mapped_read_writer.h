@@ -57,7 +57,7 @@ class MappedReadWriter {
   void record_written_range(KernelInodeId inode, FileRange range);
   [[nodiscard]] bool follows_write_back(const Request& request) const;
   [[nodiscard]] bool may_be_continuation(const Request& request) const;
-  void record_untraced_read();
+  void record_uninspectable_read();
   [[nodiscard]] KernelInodeId find_affected_file(RecordNumber number) const;
   Task<std::optional<std::vector<ReadDestination>>> find_destinations(const Request& request,
                                                                       size_t size);

@@ -108,7 +108,7 @@ class WritablePages {
   void attach_filesystem(Filesystem& filesystem);
   // Loses the stores in the pages that the kernel has now.
   void detach_filesystem();
-  // At a lapse, the caller then starts to invalidate all pages.
+  // At a lease expiry, the caller then starts to invalidate all pages.
   void set_lease_validity(bool has_lease);
   // Takes over those of `inodes` of which a previous daemon may have left writable pages.
   void inherit_pages(const std::vector<KernelInodeId>& inodes);
@@ -254,7 +254,7 @@ class WritablePages {
   Task<Result<>> recover_shared_memory(File& file);
   Task<> flush_shared_memory_periodically();
 
-  // lease_lapse.cpp
+  // lease_expiry.cpp
   void record_reader(KernelInodeId inode, uint32_t thread_id);
   Task<> supervise_withheld_page(FileReference file);
   Task<bool> wait_for_other_pages(const File& file) const;
@@ -287,7 +287,7 @@ class WritablePages {
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
   MappingScanner mapping_scanner_{services_.workers, services_.device_number};
   TaskScope tasks_;
-  TaskScope lapse_tasks_{services_.loop};
+  TaskScope expiry_tasks_{services_.loop};
   TaskScope periodic_flush_{services_.loop};
 };
 

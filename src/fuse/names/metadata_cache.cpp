@@ -11,7 +11,7 @@ namespace rollfs {
 namespace {
 
 // A timeout ends this long before the lease if its caller runs at once. For a later caller, the
-// supervisor invalidates the attributes when the lease lapses.
+// supervisor invalidates the attributes when the lease expires.
 constexpr Duration kLeaseMargin = 250ms;
 constexpr Duration kInvalidationRetryDelay = 500us;
 

@@ -48,7 +48,7 @@ void KernelRetries::begin_retry(uint32_t thread_id, std::initializer_list<NameVi
   start_timeout(thread_id, kRetryTimeout);
 }
 
-Task<Result<>> KernelRetries::freeze_parents(uint32_t thread_id, std::set<InodeId> parents) {
+Task<Result<>> KernelRetries::lock_parents(uint32_t thread_id, std::set<InodeId> parents) {
   Retry retry = std::move(retries_.extract(thread_id).mapped());
   ++pending_freeze_count_;
   const ScopeExit finish_freeze([this] { --pending_freeze_count_; });

@@ -39,7 +39,7 @@ class KernelRetries {
   // Follows begin_retry() for a known rename, whose retry can wait long for the kernel's locks.
   void extend_timeout(uint32_t thread_id);
   // Follows begin_retry(). No other node moves a subdirectory of `parents` until the retry ends.
-  Task<Result<>> freeze_parents(uint32_t thread_id, std::set<InodeId> parents);
+  Task<Result<>> lock_parents(uint32_t thread_id, std::set<InodeId> parents);
   // Precedes a change in `parents`. Ends a freeze of only one, which would break the lock order.
   void prepare_change(uint32_t thread_id, const std::set<InodeId>& parents);
   // Ends a retry that fails because `name` is absent. Returns its found file with the reference.

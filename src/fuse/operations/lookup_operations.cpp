@@ -161,7 +161,7 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   if (const std::vector<Name> names = list_other_names(request, full_name, pin.directory);
       !names.empty()) {
     const LookupCaller caller = co_await inspect_caller(request);
-    const ParentLockState locks = co_await probe_untraced_locks(request, pin.directory, names);
+    const ParentLockState locks = co_await probe_uninspectable_locks(request, pin.directory, names);
     may_move_held_dentry = (caller.is_renaming == true || locks == ParentLockState::kLocked) &&
                            !caller.is_revalidating.value_or(has_dentry(full_name));
   }

@@ -55,10 +55,10 @@ Task<LookupCaller> Operations::inspect_caller(const Request& request) {
       workers_, [thread_id = request.header.pid] { return inspect_lookup_caller(thread_id); });
 }
 
-// All untraced threads share one record, so only the kernel's locks can show that none of them
+// All uninspectable threads share one record, so only the kernel's locks can show that none of them
 // holds a name.
-Task<ParentLockState> Operations::probe_untraced_locks(const Request& request, InodeId id,
-                                                       std::vector<Name> names) {
+Task<ParentLockState> Operations::probe_uninspectable_locks(const Request& request, InodeId id,
+                                                            std::vector<Name> names) {
   if (request.header.pid != 0) {
     co_return ParentLockState::kUnknown;
   }
@@ -95,7 +95,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     }
     co_return std::nullopt;
   }
-  const ParentLockState locks = co_await probe_untraced_locks(request, file.id, other_names);
+  const ParentLockState locks = co_await probe_uninspectable_locks(request, file.id, other_names);
   const bool keeps_names = locks == ParentLockState::kLocked;
   if (locks == ParentLockState::kUnlocked ||
       (keeps_names && list_other_names(request, name, file.id).empty())) {
@@ -163,7 +163,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   }
   count_probe("fuse.lookup_found_moved_inode");
   if (is_directory && caller.is_renaming && is_frozen_()) {
-    // The RENAME of the retry would wait as long, and outlast freeze_parents().
+    // The RENAME of the retry would wait as long, and outlast lock_parents().
     constexpr Duration kPollInterval = 10ms;
     const auto change =
         directory_mover_.begin_directory_change(name.parent, other_names.front().parent);
@@ -176,7 +176,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   if (is_directory) {
     metadata_cache_.get_name_pins().record_actual_name(file.id, name);
     if (caller.is_renaming) {
-      CO_TRY(co_await freeze_parents(thread_id, name.parent, std::move(parents)));
+      CO_TRY(co_await lock_parents(thread_id, name.parent, std::move(parents)));
     }
   } else if (caller.is_renaming) {
     retries_.extend_timeout(thread_id);
@@ -303,12 +303,12 @@ Task<Result<>> Operations::end_name_change(const Request& request, NameView sour
   }
   count_probe("fuse.name_change_retried_by_kernel");
   retries_.begin_retry(thread_id, {source, target});
-  CO_TRY(co_await freeze_parents(thread_id, source.parent, {target.parent}));
+  CO_TRY(co_await lock_parents(thread_id, source.parent, {target.parent}));
   co_return make_error(ESTALE);
 }
 
-Task<Result<>> Operations::freeze_parents(uint32_t thread_id, KernelInodeId parent,
-                                          std::set<KernelInodeId> other_parents) {
+Task<Result<>> Operations::lock_parents(uint32_t thread_id, KernelInodeId parent,
+                                        std::set<KernelInodeId> other_parents) {
   const InodeId id = CO_TRY(resolve_inode(parent));
   std::set<InodeId> ids = {id};
   std::vector<std::shared_ptr<const void>> changes;
@@ -319,7 +319,7 @@ Task<Result<>> Operations::freeze_parents(uint32_t thread_id, KernelInodeId pare
       changes.push_back(directory_mover_.begin_directory_change(parent, other_parent));
     }
   }
-  co_return co_await retries_.freeze_parents(thread_id, std::move(ids));
+  co_return co_await retries_.lock_parents(thread_id, std::move(ids));
 }
 
 }  // namespace rollfs

@@ -125,16 +125,16 @@ class Operations {
   // See ResolvedNames::list_other_names().
   [[nodiscard]] std::vector<Name> list_other_names(const Request& request, NameView name,
                                                    InodeId id) const;
-  // True if an untraced rename can have found the directory `id` under another name since the last
-  // check of `request`.
+  // True if an uninspectable rename can have found the directory `id` under another name since the
+  // last check of `request`.
   [[nodiscard]] bool is_check_overtaken(const Request& request, NameView name, InodeId id) const;
   // True if a LOOKUP of `name` by an unknown caller counts as a revalidation.
   [[nodiscard]] bool has_dentry(NameView name) const;
   // For a request that shows the earlier lookups of its thread to be those of no rename.
   void end_lookups(const Request& request);
   Task<LookupCaller> inspect_caller(const Request& request);
-  Task<ParentLockState> probe_untraced_locks(const Request& request, InodeId id,
-                                             std::vector<Name> names);
+  Task<ParentLockState> probe_uninspectable_locks(const Request& request, InodeId id,
+                                                  std::vector<Name> names);
   // For a LOOKUP that has found `file`, which its thread may hold under `other_names`. Returns
   // nothing if the kernel may get that file.
   Task<Result<std::optional<Reply>>> check_moved_inode(Request& request, NameView name,
@@ -158,8 +158,8 @@ class Operations {
   // kernel must resolve them again.
   Task<Result<>> end_name_change(const Request& request, NameView source, NameView target,
                                  Result<> result);
-  Task<Result<>> freeze_parents(uint32_t thread_id, KernelInodeId parent,
-                                std::set<KernelInodeId> other_parents);
+  Task<Result<>> lock_parents(uint32_t thread_id, KernelInodeId parent,
+                              std::set<KernelInodeId> other_parents);
 
   // name_operations.cpp
   // Returns null unless the kernel has a directory under `name`.

@@ -9,10 +9,10 @@ namespace {
 
 constexpr Duration kSweepInterval = 1s;
 // A LOOKUP by one thread with the identifier 0 tells nothing about the others.
-constexpr uint32_t kAllUntracedThreads = std::numeric_limits<uint32_t>::max();
+constexpr uint32_t kAllUninspectableThreads = std::numeric_limits<uint32_t>::max();
 
 uint32_t get_exclusion_key(uint32_t thread_id) {
-  return thread_id == 0 ? kAllUntracedThreads : thread_id;
+  return thread_id == 0 ? kAllUninspectableThreads : thread_id;
 }
 
 Name copy_name(NameView name) { return {name.parent, std::string(name.text)}; }

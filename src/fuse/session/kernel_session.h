@@ -164,7 +164,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void release_request(ScheduledRequest& request) override;
   void record_interrupt(uint64_t request_id);
   Task<> end_waits_of_killed_callers();
-  // Publishes the lease to the supervisor, and drops the cached pages when it lapses.
+  // Publishes the lease to the supervisor, and drops the cached pages when it expires.
   Task<> monitor_lease();
   [[nodiscard]] bool has_lease() const { return scheduler_.has_lease(); }
   Task<> wait_for_lease() { return scheduler_.wait_for_lease(); }

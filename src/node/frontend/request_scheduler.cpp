@@ -145,10 +145,10 @@ Task<> RequestScheduler::expire_requests() {
 }
 
 Task<bool> RequestScheduler::confirm_lease() {
-  return has_lease() ? Task<bool>(true) : wait_for_lapsed_lease();
+  return has_lease() ? Task<bool>(true) : wait_for_expired_lease();
 }
 
-Task<bool> RequestScheduler::wait_for_lapsed_lease() {
+Task<bool> RequestScheduler::wait_for_expired_lease() {
   count_probe("frontend.reply_waited_for_lease");
   co_await wait_for_lease();
   co_return false;

@@ -1,4 +1,4 @@
-// Decides when the requests of a mount start, are repeated or fail, across lapses of the lease and
+// Decides when the requests of a mount start, are repeated or fail, across lease expiries and
 // the incarnations of the node.
 #pragma once
 
@@ -111,7 +111,7 @@ class RequestScheduler {
   void try_start_request(ScheduledRequest& request);
   void start_waiting_requests();
   Task<> await_request(ScheduledRequest& request, Task<> execution);
-  Task<bool> wait_for_lapsed_lease();
+  Task<bool> wait_for_expired_lease();
   void fail_request(ScheduledRequest& request, int error_code);
   void release_request(ScheduledRequest& request);
   Task<> expire_requests();

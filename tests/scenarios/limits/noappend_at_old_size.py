@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from fault_cluster import Cluster, exit_with_verdict, get_time, read_file
 from pid_namespace import mount_node
 from regressions.sizes.queued_ring_append_eintr import SIZE, append_records
-from regressions.sizes.untraced_noappend_appends import RWF_NOAPPEND
+from regressions.sizes.uninspectable_noappend_appends import RWF_NOAPPEND
 
 
 def main() -> int:

@@ -13,7 +13,7 @@ import time
 from fault_cluster import ControlledCluster, exit_with_verdict, get_time, write_file
 
 IS_CONTROL = "--control" in sys.argv
-LEASE_LAPSE_DURATION = 4
+LEASE_EXPIRY_DURATION = 4
 
 
 def lock_and_write(directory: str) -> list[str]:
@@ -44,7 +44,7 @@ def run_test() -> int:
             job = pool.apply_async(lock_and_write, (cluster.get_path(1),))
             time.sleep(2)
             cluster.control_node(1, "disconnect-disk")
-            time.sleep(LEASE_LAPSE_DURATION)
+            time.sleep(LEASE_EXPIRY_DURATION)
             if not IS_CONTROL:
                 fcntl.flock(holder, fcntl.LOCK_UN)
             wait_for_eviction(cluster)

@@ -1,7 +1,7 @@
 """A job does not survive its munmap if an eviction has lost its stores, and no page stays stale.
 
 Jobs fill a mapping each, and their node loses the disk path. Some call munmap before the lease
-lapses, and some after it. Others load from their mapping, or call sendfile, once another node has
+expires, and some after it. Others load from their mapping, or call sendfile, once another node has
 overwritten the file. After a short pause of the disk instead, every munmap must succeed.
 """
 

@@ -1,4 +1,4 @@
-"""An untraced read into a page that is dropped during the read is merged, or makes fsync fail.
+"""An uninspectable read into a page that is dropped during the read is merged, or makes fsync fail.
 
 Each case runs while its read waits for the paused disk of a second volume. Files whose dropped
 pages get no data must keep their content and report no error.

@@ -1,7 +1,7 @@
 """On healthy nodes, a read into a shared mapping and its msync succeed and keep the data.
 
-Another node polls the target with stat. The reads come from an untraced caller, from an O_DIRECT
-descriptor in /var/tmp, which must be on a local disk, and from an io_uring entry that is
+Another node polls the target with stat. The reads come from an uninspectable caller, from an
+O_DIRECT descriptor in /var/tmp, which must be on a local disk, and from an io_uring entry that is
 overwritten after its submission. --control omits the PID namespace, O_DIRECT and the overwrite.
 """
 
@@ -44,7 +44,7 @@ def main() -> int:
         write_file(cluster.get_path(1, "source"), data)
         write_file(f"{local_directory}/source", data)
         for name, function, source_directory, flags, target_directory in (
-            ("untraced", read_synchronously, mountpoint, 0, mountpoint),
+            ("uninspectable", read_synchronously, mountpoint, 0, mountpoint),
             ("direct", read_synchronously, local_directory, 0 if IS_CONTROL else os.O_DIRECT, root),
             ("ring", partial(read_with_ring, Ring()), root, 0, root),
         ):

@@ -1,4 +1,4 @@
-"""An untraced read into one page of a shared mapping keeps its data if the file is mapped again.
+"""An uninspectable read into one page of a shared mapping keeps its data through another mmap.
 
 The second mmap runs while the read waits for the disk. --control runs the daemon in the PID
 namespace of the reader.

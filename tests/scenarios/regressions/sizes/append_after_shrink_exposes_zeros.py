@@ -45,7 +45,7 @@ def main() -> int:
         ]
         with multiprocessing.Pool(len(jobs)) as pool:
             wrong_count = sum(pool.starmap_async(count_wrong_copies, jobs, 1).get(TIMEOUT))
-    print(f"copies with lasting zeros: expected 0, actual {wrong_count}")
+    print(f"copies with persistent zeros: expected 0, actual {wrong_count}")
     return int(wrong_count > 0)
 
 

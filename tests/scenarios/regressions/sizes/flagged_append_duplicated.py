@@ -1,7 +1,7 @@
 """After a daemon crash, a write loop duplicates no part of an RWF_APPEND that used io_uring.
 
 The daemon is killed while one part of the call waits for the disk. Either a later call must fail,
-or the file must have exactly the acknowledged size. --untraced uses pwritev2 from outside the
+or the file must have exactly the acknowledged size. --uninspectable uses pwritev2 from outside the
 daemon's PID namespace instead, and --control from inside.
 """
 
@@ -17,7 +17,7 @@ from io_uring import IORING_OP_WRITE, Ring
 from pid_namespace import find_daemon, mount_node
 
 IS_CONTROL = "--control" in sys.argv
-IS_TRACED = IS_CONTROL or "--untraced" not in sys.argv
+IS_TRACED = IS_CONTROL or "--uninspectable" not in sys.argv
 SIZE, JOB_COUNT, ROUND_COUNT = 32 * MIB, 10, 1 if IS_CONTROL else 3
 
 

@@ -5,7 +5,7 @@ import time
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, write_file
 from io_uring import IORING_OP_WRITE, Ring
-from regressions.sizes.untraced_noappend_appends import RWF_NOAPPEND
+from regressions.sizes.uninspectable_noappend_appends import RWF_NOAPPEND
 
 
 def write_at_former_end(cluster: Cluster, mode: str) -> tuple[int, bytes]:
