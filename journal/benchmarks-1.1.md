@@ -113,7 +113,7 @@ figures are from [the 8-core machine](#the-8-core-machine), as the range of thre
 | Unlink storm | Bounded backlog, memory and messages | Met: all three level off, with 22 MiB in the largest daemon. With `mirror=recent`, only 200 s are measured ([below](#unlink-storm)) |
 | 1,000 nodes | Mounted in 60 s, with all promises holding | Mounted in 1.8 s. **P5 is missed** during the loss of 50 nodes: writes to files that all nodes read and append to take over 30 s ([below](#scale)) |
 | Memory per idle node | 32 MiB | Met: 16-21 MiB ([below](#memory)) |
-| Memory per cached lock | 256 B | Met by the lock itself: 216 B ([lock manager](../docs/lock-manager.md)) |
+| Memory per cached lock | 256 B | Met by the lock itself: 216 B ([lock manager](../docs/design/lock-manager.md)) |
 | Caches | Within `cache_size` | Met by the counted sizes, which include inodes and locks. **Missed** by the resident size, which can reach 1.4 times `cache_size` ([below](#memory)) |
 
 ## The 8-core machine
@@ -335,5 +335,5 @@ Resident sizes, from single runs. The last two rows are from one of two nodes wi
 | After creating 400,000 empty files | 223 MiB, of which 204 MiB count as cached metadata |
 | After then writing and reading 1 GiB, listing the files and reading again | 354 MiB, with 127 MiB of data and 121 MiB of metadata |
 
-Data and metadata [share `cache_size`](../docs/architecture.md#caches). The last row is the worst case that we found: evicted
+Data and metadata [share `cache_size`](../docs/design/architecture.md#caches). The last row is the worst case that we found: evicted
 metadata leaves gaps in the heap that data buffers do not fit ([journal](cache-budget.md)).

@@ -22,7 +22,7 @@ An audit of 1.2.0 listed 21 exemptions and weakened tests. A model that had writ
 | T16 | Two assertions during `fallocate` were removed | Removed | `RevokedPermissionAppliesDuringATruncateOrFallocate` and `NewModeAndSizeApplyDuringALongFallocate` already assert both. The calls wait, which breaks no promise |
 | T17 | A test of 40 mode changes was replaced, and a delay step grew from 50 to 500 us | Removed | The test is back, and the rename race uses both steps |
 | T18 | `MissingCallbackTest` may use 512 seeds | Kept | It tests the checker, not a promise. It needed at most 7, but each change of timing draws anew |
-| T19 | The eviction checker accepts 4 s in an outage with a recovery | Kept | That is the [documented rule](../docs/membership.md#eviction) |
+| T19 | The eviction checker accepts 4 s in an outage with a recovery | Kept | That is the [documented rule](../docs/design/membership.md#eviction) |
 | T20 | The test of 1,000 nodes is disabled | Kept | It takes minutes. `scripts/measure-scale.sh` fails on a stall of 30 s; neither runs in CI |
 | T21 | Tests skip on older kernels | Kept | Those kernels lack the feature under test |
 

@@ -30,7 +30,7 @@ The survivors completed these operations per 100 ms when the 8 nodes were killed
 After a loss of several nodes at once, the longer stall also applies to some locks that they did not
 hold: to part of the names in shared directories that they used in the last minute, and to some writes
 to inodes next to those that they read. In 0.7% of such losses of 8 it applies to an eighth of all locks
-([mirrors](../docs/lock-manager.md#when-shards-wait-for-replay)). The return of a node stalls the others for
+([mirrors](../docs/design/lock-manager.md#when-shards-wait-for-replay)). The return of a node stalls the others for
 0.03 s (up to 0.31).
 
 The next figures are single runs on 32 shared cores, from `rollfs bench node-loss --lock-resources 20000` under faults from

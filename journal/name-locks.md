@@ -16,7 +16,7 @@ lengthened the holds and so caused more collisions. A bucket of a lost node stop
 | A volume-wide table of sectors, addressed by the hash | Needs no adoption, but a disk read per cold cell, and a listing after a crash cannot find its cells |
 | Pending names in the creator's slot table | Chosen |
 
-The [manual](../docs/architecture.md#pending-names) has the result. It differs from the starting design in these points:
+The [manual](../docs/design/architecture.md#pending-names) has the result. It differs from the starting design in these points:
 
 - **The name is not in the inode,** but in a record that the node keeps. An insertion then needs no inode lock, and the inode
   still fits its lock value.

@@ -47,7 +47,7 @@ local files, and 15.9 ms for those with a second node. One node made 644 to 657 
 
 ### Deferred commit
 
-The [manual](../docs/architecture.md#deferred-commits) has the rules. `do_open` calls `may_open` after `open_last_lookups` has unlocked the directory, also for a file that it has
+The [manual](../docs/design/architecture.md#deferred-commits) has the rules. `do_open` calls `may_open` after `open_last_lookups` has unlocked the directory, also for a file that it has
 created. With `default_permissions`, `fuse_permission` then fetches expired attributes, and `do_filp_open` repeats the call once after `ESTALE`. We read this in Linux 6.12.
 `regressions/names/deferred_commit.py` checks it on the running kernel.
 

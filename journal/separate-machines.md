@@ -50,7 +50,7 @@ Coordinators deposed each other, and calls gave `EIO` until we ended the run a m
 |---|---|
 | A limit on the evictions of one view | Rejected. A real partition looks the same, and would stall for longer |
 | No probes of used links at any size | Rejected. They are rare up to 64 nodes, and start the timeout of a link earlier |
-| [Less traffic above 128 members](../docs/membership.md#large-clusters) | Chosen |
+| [Less traffic above 128 members](../docs/design/membership.md#large-clusters) | Chosen |
 | Members read only the view's header before a takeover | Not built. The simulator showed no such reads to save |
 
 | 200 simulated nodes, per node and second | Before | After |

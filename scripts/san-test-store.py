@@ -31,7 +31,7 @@ REPLY = struct.Struct(">I4xQ")
 REPLY_MAGIC = 0x67446698
 COMMAND_READ, COMMAND_WRITE = 0, 1
 
-# The low byte of the type, and the disk offset. See docs/disk-format.md#envelope.
+# The low byte of the type, and the disk offset. See docs/design/disk-format.md#envelope.
 ENVELOPE = struct.Struct("<4xB11xQ")
 INODE_TYPE = 8
 

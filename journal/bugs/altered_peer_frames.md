@@ -6,7 +6,7 @@
 
 **Cause.** Only the handshake was authenticated.
 
-**Fix.** Each later frame has a [tag](../../docs/wire-protocol.md#frame-tags). Released servers accept exactly one greeting, and a second
+**Fix.** Each later frame has a [tag](../../docs/design/wire-protocol.md#frame-tags). Released servers accept exactly one greeting, and a second
 greeting with a fallback could be downgraded by closing the connection. So the version is part of the nonces, which the proofs
 cover and old releases take as random. A protocol version would have protected neither joins nor the time before a finalize. A live upgrade
 hands over sessions but no connections, so no key is saved.

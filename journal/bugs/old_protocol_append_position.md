@@ -6,7 +6,7 @@
 gave 288, and also lost 153 appends.
 
 **Cause:** The [kernel computes the position](append_position.md) from its cached size. Protocol 1.1 sends no sizes, so the daemon
-[inflates](../../docs/open-files.md#inflated-sizes) that size whenever another node can change the file.
+[inflates](../../docs/design/open-files.md#inflated-sizes) that size whenever another node can change the file.
 
 **Fix:** None. The failed attempt for contended appends applies here too. Finalize, or call `lseek` with `SEEK_END`.
 

@@ -7,7 +7,7 @@ raised `SIGBUS`.
 
 **Cause:** A writer of protocol 1.1 waits for a reader only while it takes the lock, before the new size exists.
 
-**Fix:** The reader [inflates its cached size](../../docs/open-files.md#inflated-sizes) before it gives up the lock,
+**Fix:** The reader [inflates its cached size](../../docs/design/open-files.md#inflated-sizes) before it gives up the lock,
 which also works with writers of 1.1.1. A first attempt returned zeros and inflated sizes, and was removed. Three things
 were missing: no `lseek` is answered from before the inflation waits for earlier callers; each reply that lowers the
 size pins the lock until its caller has dropped the pages; and the last page is never served while a later one is

@@ -12,7 +12,7 @@ READ for the size.
 **Fix:** A short page READ and the GETATTR of an `lseek` wait until a refetch has lowered the size, under both
 protocols. The refetch blocks on the READ's page, so a second worker reads the cached size. The first version
 livelocked when a local truncation waited for that page; such a READ is now answered, which leaves the window in
-docs/open-files.md.
+docs/design/open-files.md.
 
 **Cost:** By count: one refetch and a second execution of the first such request after a shrink.
 

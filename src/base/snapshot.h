@@ -30,7 +30,7 @@ enum class SectionKind : uint8_t {
 };
 
 // A part of the state that a reader finds by its tag, so that releases can differ in their parts.
-// The layout under a released tag never changes. See docs/handover-state.md.
+// The layout under a released tag never changes. See docs/design/handover-state.md.
 struct SnapshotSection {
   std::string_view tag;
   SectionKind kind = SectionKind::kOptional;

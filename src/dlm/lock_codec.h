@@ -1,4 +1,4 @@
-// The messages of the lock protocol and their encoding (docs/lock-manager.md).
+// The messages of the lock protocol and their encoding (docs/design/lock-manager.md).
 #pragma once
 
 #include <variant>

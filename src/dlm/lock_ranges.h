@@ -1,4 +1,4 @@
-// One lock that stands for many adjacent locks in PR. See docs/lock-manager.md#range-locks.
+// One lock that stands for many adjacent locks in PR. See docs/design/lock-manager.md#range-locks.
 #pragma once
 
 #include <bitset>

@@ -1,4 +1,5 @@
-// The usage counters and the limits of users, groups and projects. See docs/disk-format.md#quotas.
+// The usage counters and the limits of users, groups and projects. See
+// docs/design/disk-format.md#quotas.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The link from a record to its state in earlier snapshots. See docs/disk-format.md.
+// The link from a record to its state in earlier snapshots. See docs/design/disk-format.md.
 #pragma once
 
 #include "base/bytes.h"

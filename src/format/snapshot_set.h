@@ -1,4 +1,4 @@
-// Epochs, and which of them the snapshots need. See docs/disk-format.md.
+// Epochs, and which of them the snapshots need. See docs/design/disk-format.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The content of the system file kSnapshotTable. See docs/disk-format.md.
+// The content of the system file kSnapshotTable. See docs/design/disk-format.md.
 #pragma once
 
 #include <string>

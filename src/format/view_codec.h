@@ -1,4 +1,4 @@
-// The encoding of views, on the disk and in messages. docs/membership.md has the layout.
+// The encoding of views, on the disk and in messages. docs/design/membership.md has the layout.
 #pragma once
 
 #include "base/bytes.h"

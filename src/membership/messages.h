@@ -1,4 +1,4 @@
-// The messages of the membership protocol. docs/membership.md has the layout.
+// The messages of the membership protocol. docs/design/membership.md has the layout.
 #pragma once
 
 #include <variant>

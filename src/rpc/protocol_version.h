@@ -23,7 +23,7 @@ constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
 }
 
 // The feature table: each version, followed by the ProtocolFeature constants that it adds. Other
-// code tests a feature and never compares versions. See docs/adding-a-version.md.
+// code tests a feature and never compares versions. See docs/design/adding-a-version.md.
 inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
 
 inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};

@@ -1,4 +1,4 @@
-// The frames of the peer protocol, as specified in docs/wire-protocol.md.
+// The frames of the peer protocol, as specified in docs/design/wire-protocol.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// Measurements for docs/lock-manager.md. They run only with --gtest_also_run_disabled_tests.
+// Measurements for docs/design/lock-manager.md. They run only with --gtest_also_run_disabled_tests.
 #include <malloc.h>
 
 #include <ctime>

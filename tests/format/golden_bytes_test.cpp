@@ -1,5 +1,6 @@
-// The bytes of docs/disk-format.md, field by field. A failure means that the format has changed.
-// The checksums and hashes come from independent implementations of CRC32C and SipHash-2-4.
+// The bytes of docs/design/disk-format.md, field by field. A failure means that the format has
+// changed. The checksums and hashes come from independent implementations of CRC32C and
+// SipHash-2-4.
 #include "format/acl.h"
 #include "format/format_fixture.h"
 #include "format/system_files.h"

@@ -1,4 +1,4 @@
-// The bytes of record copies, birth epochs and dead lists. See docs/disk-format.md.
+// The bytes of record copies, birth epochs and dead lists. See docs/design/disk-format.md.
 #include "format/dead_list.h"
 #include "format/extent_root.h"
 #include "format/format_fixture.h"

@@ -8,7 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxNodeCount = 7;
-constexpr Duration kMaxProbation = 32s;  // As docs/membership.md states.
+constexpr Duration kMaxProbation = 32s;  // As docs/design/membership.md states.
 
 void inject_fault(TestCluster& cluster, Random& random, size_t node_count) {
   const size_t index = random.generate_below(node_count);

@@ -10,7 +10,7 @@ namespace {
 // The coordinator sees a fault this much longer than it lasts: a link reconnects within 0.5 s, the
 // next heartbeat reports that, and the coordinator reads heartbeats every 0.5 s.
 constexpr Duration kMaxDetectionLag = 1500ms;
-// The limits of "Repeated failures" in docs/membership.md.
+// The limits of "Repeated failures" in docs/design/membership.md.
 constexpr Duration kMinCountedFailure = 2500ms;
 constexpr Duration kLinkTimeout = 7s;
 constexpr Duration kMaxOutageGap = 2500ms;

@@ -1,4 +1,4 @@
-// EvictionChecker must allow an eviction only where docs/membership.md does.
+// EvictionChecker must allow an eviction only where docs/design/membership.md does.
 #include "node/eviction_checker.h"
 
 #include <gtest/gtest.h>

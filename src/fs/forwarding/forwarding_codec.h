@@ -1,4 +1,4 @@
-// The messages of the write channel. See docs/write-forwarding.md.
+// The messages of the write channel. See docs/design/write-forwarding.md.
 #pragma once
 
 #include <optional>

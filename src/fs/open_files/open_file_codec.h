@@ -1,4 +1,4 @@
-// The messages of the open-file channel. See docs/open-files.md.
+// The messages of the open-file channel. See docs/design/open-files.md.
 #pragma once
 
 #include <variant>

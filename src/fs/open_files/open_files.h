@@ -12,7 +12,7 @@
 namespace rollfs {
 
 // A node that has a file open either holds its kInode lock, so that no other node changes the file,
-// or watches that lock. Owns the open-file channel. See docs/open-files.md.
+// or watches that lock. Owns the open-file channel. See docs/design/open-files.md.
 class OpenFiles {
  public:
   OpenFiles(Volume& volume, Transport& transport, InodeCache& inodes, ReferenceTable& references);

@@ -12,7 +12,7 @@ namespace rollfs {
 // the set-ID bits and the sticky bit. So a change of those returns only when each node with a
 // reference has stored it. The sender keeps the inode lock in PR until then, which makes its
 // message as current as a read under that lock, and the receivers need no lock. See
-// docs/open-files.md.
+// docs/design/open-files.md.
 class PermissionExchange {
  public:
   PermissionExchange(Volume& volume, Transport& transport, ReferenceTable& references,

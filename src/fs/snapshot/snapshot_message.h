@@ -1,4 +1,4 @@
-// The messages of Channel::kSnapshot. See docs/wire-protocol.md.
+// The messages of Channel::kSnapshot. See docs/design/wire-protocol.md.
 #pragma once
 
 #include "base/bytes.h"

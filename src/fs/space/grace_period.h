@@ -1,5 +1,5 @@
 // Protects the open, unlinked files of a failed member, whose open locks the replay has released,
-// until it has restored its references. See docs/architecture.md#absent-mounts.
+// until it has restored its references. See docs/design/architecture.md#absent-mounts.
 #pragma once
 
 #include <memory>

@@ -11,7 +11,8 @@ namespace rollfs {
 //
 // An append would take the same size as its position, but only under the kernel's lock on the
 // inode. So a SETATTR of the worker first takes that lock, unless a request of a program has it. No
-// request is answered without a lease, and that reply restores the size. See docs/open-files.md.
+// request is answered without a lease, and that reply restores the size. See
+// docs/design/open-files.md.
 class SizeInflater {
  public:
   SizeInflater(SizeUpdater& sizes, const DescriptorCounts& descriptors, ReplySizeGuard& guard)

@@ -29,7 +29,7 @@ struct LockHistory {
 };
 
 // The kernel uses its cached size without a request for appends, copies, AIO and page faults, and
-// after a discarded reply also for lseek(). See docs/open-files.md.
+// after a discarded reply also for lseek(). See docs/design/open-files.md.
 class SizeUpdater {
  public:
   struct Dependencies {
