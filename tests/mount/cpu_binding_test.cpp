@@ -48,7 +48,8 @@ TEST_F(DaemonAffinityTest, DelayedDaemonBindsItselfAndItsSuccessorDoesNotInherit
   EXPECT_THAT(list_rollfs_devices(), testing::Contains(get_device_number(get_path(0))));
   EXPECT_FALSE(list_rollfs_devices().contains(get_device_number("/proc")));
   const pid_t daemon = get_status(0)["pid"];
-  ASSERT_SYSCALL(::sched_setaffinity(daemon, sizeof(test_cpus_), &test_cpus_));
+  // It may be bound already. An affinity that is set from outside would replace that binding.
+  ASSERT_LE(count_allowed_cpus(daemon), 2);
   const sched_param parameters{};  // With this policy, a wakeup preempts no other thread.
   ASSERT_SYSCALL(::sched_setscheduler(daemon, SCHED_BATCH, &parameters));
   std::vector<std::jthread> threads;

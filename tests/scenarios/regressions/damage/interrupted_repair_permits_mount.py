@@ -22,7 +22,7 @@ BITMAP_TYPE, FILE_COUNT = 6, 200
 
 
 def list_bitmap_entries(cluster: Cluster) -> list[int]:
-    """Returns the offsets of the entries of log 0 that update a bitmap (docs/design/disk-format.md)."""
+    """Returns the offsets of the bitmap updates in log 0 (docs/design/disk-format.md)."""
     offsets = []
     for offset, entry in read_log_entries(cluster).items():
         update_position = 52
