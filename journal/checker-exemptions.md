@@ -15,7 +15,7 @@ An audit of 1.2.0 listed 21 exemptions and weakened tests. A model that had writ
 | T9 | Calls across a rejoin or a pause of their own node have no stall bound | Kept | P5 excludes the failed node. `RequestTimeoutTest` checks its 30 s |
 | T10 | A late `SIGBUS` is accepted after lost stores to any inode | Kept | The report has no inode numbers. The mapping must predate the outage, without a sync since. A false `SIGBUS` under those conditions would pass |
 | T11 | Descriptor errors for 100 s, any eviction in a partition, and `unusable_orphan` after a stall of 2 s | Narrowed | `ENOTCONN` and `ECONNABORTED` need a kill or a stop, and a majority must not be evicted. The rest is kept: a descriptor reports its loss at its next use, and the history does not show fencing |
-| T12 | `EntryCacheTest` serializes its `stat` calls | Kept | It avoids an [open race](../docs/mount.md#outdated-attributes) inside the kernel, which has no expected failure |
+| T12 | `EntryCacheTest` serializes its `stat` calls | Kept | It avoids an [open race](../docs/known-issues.md#outdated-attributes) inside the kernel, which has no expected failure |
 | T13 | An undecided linearizability search passes | Kept | The search is exponential: 22 objects in 2,000 seeds. Every other check still runs on such a seed |
 | T14 | Mount tests avoid `close` on a paused node | Kept | They could not resume it. Expected failure: `close_blocks_on_paused_node` |
 | T15 | Before Linux 6.16, tests of killed callers release the writer first | Kept | That kernel blocks the exit. Newer ones run the strict form |

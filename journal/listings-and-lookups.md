@@ -58,7 +58,7 @@ The last kind also doubles the requests of Blender. The kernel creates the root 
 but a recent patch keeps it, and Linux 7.3 behaves so.
 
 **That is not fixed**, and `ls -l` still sends five requests per file there. Mounting a child of a hidden root would fix it, but changes the root in `mountinfo`, on which `mount -a`
-and our own commands depend; it was not built. The [manual](../docs/mount.md#extended-attributes-and-acls) has two remedies, which follow from the source and were not run.
+and our own commands depend; it was not built. The [manual](../docs/semantics.md#extended-attributes-and-acls) has two remedies, which follow from the source and were not run.
 
 LOOKUP replies now carry an attribute timeout with ACLs too. Every loss of the inode lock invalidates the attributes, which also drops the cached ACL.
 

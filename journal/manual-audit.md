@@ -1,7 +1,7 @@
 # Audit of the manual for 1.2.1
 
 A review of the manual of 1.2.0 listed 55 statements that were weaker than the requirements (W), and 22 contradictions (C). A model compared
-each with the manual and the journal of 1.2.1, by reading only. A *known issue* is an open bug in [the README](../README.md#known-issues). A *limit* is
+each with the manual and the journal of 1.2.1, by reading only. A *known issue* is an open bug in [the README](../docs/known-issues.md). A *limit* is
 unchanged behavior that the manual states.
 
 ## Weaker statements

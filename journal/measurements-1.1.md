@@ -34,7 +34,7 @@ to inodes next to those that they read. In 0.7% of such losses of 8 it applies t
 0.03 s (up to 0.31).
 
 The next figures are single runs on 32 shared cores, from `rollfs bench node-loss --lock-resources 20000` under faults from
-[`rollfs cluster`](../docs/commands.md#node-actions). No call failed on a surviving node.
+[`rollfs cluster`](../docs/local-cluster.md#node-actions). No call failed on a surviving node.
 
 | Nodes | Fault | Private files | Shared files |
 |---|---|---|---|
@@ -193,7 +193,7 @@ Two QEMU guests ran Debian's 6.1.0-61 kernel (6.1.197), with the disk stand-in i
 | Within a guest | `fuse_test` | 67 pass |
 | Within a guest | `mount_test`: coherence, namespace, orphans, file operations, file locks, permissions, sparse and temporary files, extended attributes, ACLs | 62 pass |
 
-17 tests of `MAP_SHARED` are skipped there, because it [needs Linux 6.6](../docs/mount.md#shared-mappings).
+17 tests of `MAP_SHARED` are skipped there, because it [needs Linux 6.6](../docs/semantics.md#shared-mappings).
 
 ## Lock manager
 

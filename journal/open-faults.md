@@ -4,7 +4,7 @@ The open bugs, misses and unfinished work, with the worst first in each group. R
 
 ## Bugs with a scenario
 
-The [known issues](../README.md#known-issues) give their triggers and effects. Each linked file has the attempt, the proof or the analysis.
+The [known issues](../docs/known-issues.md) give their triggers and effects. Each linked file has the attempt, the proof or the analysis.
 
 | State of the fix | Scenarios |
 |---|---|
@@ -49,7 +49,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
 - In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
-- [Some data has no checksums](../docs/scrub.md#limits).
+- [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair. That one turns a damaged extent node into zeros, and names the file.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - Only a scrub lists a file with an unreadable sector. The test with one damaged sector injects no such sector, so one outside the files may need an outage.
@@ -120,7 +120,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file.
   If either node failed meanwhile, it does until the refresh after the recovery or the rejoin has reached the inode. So can a [`linkat`](bugs/link_after_remote_chmod_eperm.md) of a file whose set-ID bit an uninspectable `fallocate` or copy has cleared.
-- `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/mount.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
+- `stat`, `access` and the refusal of an `open` can use [old attributes](../docs/known-issues.md#outdated-attributes) on a healthy node, also if a daemon without root cannot reach the file.
   A name or attribute can be 1 s old if a caller stalls in the kernel after its reply ([late callers](late-callers.md)). For an absent name, that is 10 s.
 - `check_moved_inode()` answers some revalidations of hard links with `EINTR`, to keep the mounts on their dentries. The kernel hides the call, but does not force that error.
 - In races, the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.

@@ -40,7 +40,7 @@ The history checker would have passed the experiment as it was: all of its long-
 `O_RDWR`. Its polling client now opens read-only.
 
 A first torn-read test used 1 MiB and found 15 of 976 reads torn with `direct_io` too. Its buffer was not
-page-aligned, so the kernel had split the calls, which is the [documented limit](../docs/mount.md#limits).
+page-aligned, so the kernel had split the calls, which is the [documented limit](../docs/limits.md).
 
 ## Repairs rejected on paper
 

@@ -178,7 +178,7 @@ upgrades among the three releases, a finalize, a growth and a rollback. No call 
 the full main job; the loss of all nodes; `-o writeback`; extended attributes; `sendfile`; mirror settings other
 than the default under faults; growth during a failure; the errors of finding 1; the time to free one
 orphan; the pause targets; the daemon's memory against `cache_size`; the remaining
-[outdated attributes](../docs/mount.md#outdated-attributes); `make` from a fresh clone; and the `systemctl` and
+[outdated attributes](../docs/known-issues.md#outdated-attributes); `make` from a fresh clone; and the `systemctl` and
 `journalctl` steps, since the machine did not run systemd. Of the directed checks, only that of the mappings
 has been seen to detect a defect of the daemon.
 

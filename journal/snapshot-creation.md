@@ -1,6 +1,6 @@
 # Creating a snapshot
 
-A snapshot must be one instant across all nodes, and may delay no call by more than 1 s. [Snapshots](../docs/snapshots.md#creation) has the protocol and its cost.
+A snapshot must be one instant across all nodes, and may delay no call by more than 1 s. [Snapshots](../docs/design/snapshots.md#creation) has the protocol and its cost.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # What snapshots retain
 
 **Problem.** Blocks are copy-on-write, but records change in place, on any node and under their own locks. A snapshot must keep both, without a shared lock on a free, and
-without a cost for scratch files. [The manual](../docs/snapshots.md#retention) has the result. Only that design was built; the other options were rejected on paper.
+without a cost for scratch files. [The manual](../docs/design/snapshots.md#retention) has the result. Only that design was built; the other options were rejected on paper.
 
 ## Options
 

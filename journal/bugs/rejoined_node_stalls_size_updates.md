@@ -12,7 +12,7 @@ The farm completed 42% of its scratch files. The 4.1 million recorded calls had 
 - A sender repeats an unanswered size update every 250 ms. Each repetition started another waiter, and woke all earlier ones.
 
 **Fix:** `ESTALE` for a handle proves that the file is closed, so no scan follows. A node ignores the repetitions of a request that it is still answering.
-A node with an overdue size update is now [evicted](../../docs/slow-nodes.md#stuck-nodes) even if it is busy.
+A node with an overdue size update is now [evicted](../../docs/design/slow-nodes.md#stuck-nodes) even if it is busy.
 
 A lighter run of 64 nodes then passed beside other work: seed 4108 for 360 s, with `RATE=500 SCALE=0.1 HISTORY_INTERVAL=1s`, 32 rounds, and at most 21 s on the nodes without an outage.
 It has not run without the fix.
