@@ -4,7 +4,7 @@
 # See docs/peers.md.
 set -euo pipefail
 
-filesystems='ocfs2|gfs2|ext4|rollfs|floor|moosefs|glusterfs|rollfs-native'
+filesystems='ocfs2|gfs2|nfs|ext4|rollfs|floor|moosefs|glusterfs|rollfs-native'
 if (($# != 5)) || [[ ! $4 =~ ^($filesystems)$ ]]; then
   echo "usage: $0 ROLLFS_BINARY HARNESS_DIRECTORY WORK_DIRECTORY $filesystems NODE_COUNT" >&2
   exit 2
@@ -29,6 +29,7 @@ sysctl --quiet net.unix.max_dgram_qlen=512
 prepare_guests() {
   until [[ -S $state_directory/switch/ctl ]]; do sleep 0.1; done
   cp "$rollfs" "$state_directory/exchange/rollfs"
+  ln -s "$work_directory/assets/kernel" "$state_directory/exchange/kernel"
   [[ $filesystem == rollfs ]] || return 0
   (umask 077 && head -c 32 /dev/urandom >"$state_directory/exchange/disk.key")
   ip tuntap add dev tap0 mode tap
@@ -56,6 +57,10 @@ start_cluster() {
       prepare_guests &
       run_harness start none "$node_count" "$script_directory/guest-setup.sh"
       ;;
+    nfs)
+      prepare_guests &
+      run_harness start none $((node_count + 1)) "$script_directory/nfs-setup.sh"
+      ;;
     *) run_harness start "$filesystem" "$node_count" ;;
   esac
 }
@@ -77,7 +82,9 @@ run_on_all_nodes() {
         xargs -P 0 -I INDEX_VALUE env NODE_INDEX=INDEX_VALUE \
         MOUNT_POINT="$state_directory/mnt/INDEX_VALUE" timeout 300 bash -c "$1"
   else
-    run_harness run "$1" | sed -E 's/^node[0-9]+: //'
+    # The NFS server is an additional guest, which runs no workload.
+    run_harness run "((NODE_INDEX < $node_count)) || exit 0; NODE_COUNT=$node_count; $1" |
+      sed -E 's/^node[0-9]+: //'
   fi
 }
 
