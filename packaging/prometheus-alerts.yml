@@ -1,4 +1,5 @@
-# Example alerting rules. Each `runbook` names a section of docs/operations.md.
+# Example alerting rules. Each `runbook` names a page of the manual, or a section of
+# docs/operations.md.
 groups:
   - name: rollfs
     rules:
@@ -52,7 +53,7 @@ groups:
         expr: max by (mountpoint) (rollfs_problems{kind="outdated_node"}) > 0
         for: 1d
         labels: {severity: ticket}
-        annotations: {runbook: Install}
+        annotations: {runbook: docs/upgrades.md}
       - alert: RollfsDamagedFiles
         expr: rollfs_damaged_files > 0
         labels: {severity: ticket}
@@ -72,4 +73,4 @@ groups:
       - alert: RollfsMetricsOutdated
         expr: time() - node_textfile_mtime_seconds{file=~".*rollfs.prom"} > 300
         labels: {severity: ticket}
-        annotations: {runbook: Install}
+        annotations: {runbook: docs/monitoring.md}

@@ -94,7 +94,8 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command->add_option("--log-file", arguments->log_path, "Append the log here instead of to syslog")
       ->excludes(foreground);
   command->footer(
-      "Returns once the node is admitted. `umount MOUNTPOINT` leaves the cluster.\n\n"
+      "Returns once the node is admitted. `umount MOUNTPOINT` leaves the cluster.\n"
+      "/usr/share/doc/rollfs/docs/mount.md describes each option.\n\n"
       "Example:\n  rollfs mount tcp://127.0.0.1:7600 /mnt/farm -o cache_size=4G");
   bind_action(*command, action, run_mount, arguments);
 }

@@ -21,14 +21,14 @@ void print_text(const nlohmann::json& status) {
   fmt::print("{}", format_health(status.at("health")));
   for (const auto& [key, value] : status.items()) {
     if (!value.is_structured()) {
-      fmt::print("{:<24}{}\n", key + ":", format_value(value));
+      fmt::print("{:<23} {}\n", key + ":", format_value(value));
     }
   }
   for (const auto& [key, list] : status.items()) {
     if (!list.is_array() || key == "quotas") {
       continue;
     }
-    fmt::print("{:<24}{}\n", key + ":", list.size());
+    fmt::print("{:<23} {}\n", key + ":", list.size());
     for (const nlohmann::json& element : list) {
       for (const auto& [field, value] : element.items()) {
         fmt::print("  {}={}", field, format_value(value));

@@ -140,7 +140,7 @@ void add_version_change_options(CLI::App& command, CommandAction& action,
                                 std::string_view control_command) {
   const auto arguments = std::make_shared<UpgradeArguments>();
   command.add_option("MOUNTPOINT", arguments->mountpoint, "Any mount of the volume")->required();
-  command.add_option("--to", arguments->target, "Instead of the version that `status` names")
+  command.add_option("--to", arguments->target, "Default: the target in `rollfs upgrade status`")
       ->type_name("MAJOR.MINOR");
   if (control_command == kFinalizeCommand) {
     command

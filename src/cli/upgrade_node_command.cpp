@@ -65,13 +65,13 @@ void add_upgrade_node_command(CLI::App& upgrade_command, CommandAction& action) 
   const auto arguments = std::make_shared<UpgradeArguments>();
   CLI::App* command =
       upgrade_command.add_subcommand("node", "Replace the binary of one mount while it is in use");
-  command->add_option("MOUNTPOINT", arguments->mountpoint)->required();
+  command->add_option("MOUNTPOINT", arguments->mountpoint, "The mount to upgrade")->required();
   command->add_option("--binary", arguments->binary, "The newer or older rollfs executable")
       ->required();
   command->add_flag("--json", arguments->is_json, "Print the outcome as JSON");
   command->footer(
       "Returns when the new binary serves the mount. If it cannot, the old one keeps serving.\n\n"
-      "Example:\n  rollfs upgrade node /mnt/farm --binary /opt/rollfs-1.1/bin/rollfs");
+      "Example:\n  rollfs upgrade node /mnt/farm --binary /usr/bin/rollfs");
   bind_action(*command, action, run_upgrade, arguments);
 }
 

@@ -1,4 +1,4 @@
-// This node's share of each quota account: a state machine without I/O. See docs/quotas.md#design.
+// This node's share of each quota account: a state machine without I/O. See docs/design/quotas.md.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -21,7 +21,8 @@ Task<Result<std::optional<Superblock>>> check_existing_volume(Environment enviro
     if (is_in_use.value_or(false)) {
       co_return make_error(EBUSY, "volume {:x} is in use", existing->volume_id);
     }
-    co_return make_error(EEXIST, "the disk is already formatted as rollfs volume {:x}",
+    co_return make_error(EEXIST,
+                         "the disk is already formatted as rollfs volume {:x}; --force destroys it",
                          existing->volume_id);
   }
   const int code = existing.error().code;

@@ -1,4 +1,5 @@
-// The messages with which a node asks the members which superblock they see. See docs/grow.md.
+// The messages with which a node asks the members which superblock they see. See
+// docs/design/growth.md.
 #pragma once
 
 #include "base/bytes.h"

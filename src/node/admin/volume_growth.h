@@ -1,4 +1,4 @@
-// Adds allocation groups to a mounted volume whose device has grown. See docs/grow.md.
+// Adds allocation groups to a mounted volume whose device has grown. See docs/design/growth.md.
 #pragma once
 
 #include <map>

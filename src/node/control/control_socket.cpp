@@ -112,8 +112,8 @@ Result<FileDescriptor> connect_to_control_listener(const std::filesystem::path& 
   }
   if (outcome.error().code == ECONNREFUSED) {
     return make_error(ECONNREFUSED,
-                      "no rollfs daemon serves this path: it is not within a rollfs mount, or "
-                      "the daemon has died");
+                      "no rollfs daemon serves this path: it is not within a rollfs mount, the "
+                      "daemon is in another network namespace, or it has died");
   }
   return outcome;
 }

@@ -3,7 +3,7 @@
 // The control request {"command": "inspect", "query": QUERY, "node_id": SLOT} returns the answer of
 // that member, or of the local node without "node_id". QUERY is {"name": NAME, ...}. The daemon
 // relays it as JSON text in an inspection call, which is independent of the active protocol
-// version. docs/monitoring.md lists the arguments and the answers.
+// version. docs/design/wire-protocol.md lists the arguments and the answers.
 #pragma once
 
 #include <cstdint>
