@@ -27,7 +27,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
-- A node of an earlier release, or one that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
+- A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
 
@@ -79,8 +79,6 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A live upgrade [gives up](separate-machines.md#rolling-upgrade-of-64-nodes) on a node that always has a request older than 1.2 s. Two rolling upgrades from 1.2.1 on 32 overloaded machines therefore never reached the finalize.
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
-- A 30-minute chaos run of 64 mounts on 8 cores failed: ten calls took 30 to 36 s across a pause of the whole disk for 23 s and a kill
-  ([results](verification-1.2.md#results)).
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
@@ -99,18 +97,18 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is uninspectable, or uses io_uring or priority inheritance.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
-- SQLite once reported `file is not a database` on a resumed, evicted node with `writeback`. Not traced.
+- SQLite once reported `file is not a database` on a resumed, evicted node with the former `writeback`. Not traced.
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
-- With 35% of the CPUs taken by the host, the main job fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)). Not reached.
+- With 35% of the CPUs taken by the host, the main job of 1.2.1 fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)).
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
 ### Names and permissions
 
-- Peer traffic can be read, and [forged](bugs/altered_peer_frames.md) while a node of an earlier release runs. A host without the secret can delay joins.
+- The peer traffic of a node of 1.2.1 can be read, and that of 1.2.0 [forged](bugs/altered_peer_frames.md). A host without the secret can delay joins.
 - Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/uninspectable_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
 - An uninspectable caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
   Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
@@ -141,6 +139,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
   The kernel forces that while the rename waits for its locks. The lookup could wait for one whose request has arrived, but does not.
 - `directory_rename_estale` got one `ESTALE` on saturated CPUs, and none in 132,000 further renames. Not traced.
+- Reading `system.rollfs.seal` below `.snapshots` gives `EROFS`.
 - One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
@@ -182,18 +181,19 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow uninspectable read into one, is lost.
 - Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
-- Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, unescaped names in `status`, and a reservation that `disk check` leaves on a copy.
+- Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, and a reservation that `disk check` leaves on a copy.
 
 ## Missed targets
 
-### The fixes of 1.3
+### Targets of 1.3
 
 - `src/fuse` has about 25,800 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
 - The [capacity](capacity-1.3.md) is 1.18 times that of 1.2.1, with overlapping ranges and trials of 12 s, against a target of 1.5 times over 300 s.
 - At 12,000 files/s on 64 nodes, the scratch p99 was 348 to 614 ms while [200 quotas and 24 snapshots were created](capacity-1.3.md#with-quotas-and-snapshots). The quotas took 43 s. The cause was not traced.
 - A cold `du` is 2.97 times as fast as on 1.2.1, against a target of 3, and takes a LOOKUP per file in a single directory. A long search path is fast only within 10 s of its last lookups, and 10 s after its last change.
   With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
-- At 5,000 files/s on 64 nodes, the scratch p99 is 141 to 156 ms [in the first 5 s](cold-start.md), or 170 ms and more for the last build on a contended host, against a target of 25 ms, and then 8.4 to 10 ms, against 6 ms. A file that a second node opens
+- At 5,000 files/s on 64 nodes, the scratch p99 [misses 6 ms](capacity-1.3.md). That of a new cluster was 13 to 21 ms over its first 10 s; the [first 5 s](cold-start.md) alone, with a target of 25 ms, last gave 141 ms and more, on an earlier build.
+  A file that a second node opens
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
 - No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
@@ -202,7 +202,7 @@ Tester models reported these on a development version whose commits are lost. Th
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
   `SCHED_BATCH` has not been measured beside real renderers.
-- Not measured: the rate of appends. `upgrade cluster` has run only on 3 idle nodes, and never with a node that crashes meanwhile.
+- Not measured: one of 64 nodes killed at 80% of the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)). `upgrade cluster` has run only on 3 idle nodes, and never with a node that crashes meanwhile.
 
 ### Stalls
 
@@ -219,7 +219,7 @@ Tester models reported these on a development version whose commits are lost. Th
 - A failed replay is retried with the locks held, a failure during a recovery adds its own timeout, and an outage of the whole disk stalls
   calls for its length ([repeated failures](repeated-failures.md)). Shared file locks can starve an exclusive one.
 - A [pause of the disk](bugs/stall_across_disk_pause.md) that began 6 s after an isolation stalled a read for 29.5 s if it lasted 20 s, and for 34.5 s if it lasted 25 s (one run each).
-  A kill during a pause of 28 s gave 28.9 s in three runs on saturated CPUs, and 30.6 s in one, which was not traced.
+  A kill during a pause of 28 s gave 28.9 s in three runs on saturated CPUs, and 30.6 s in one, which was not traced. A [chaos run of 1.2](verification-1.2.md#results) had 36 s in that case.
 - A call waits for the SCSI timeout of 30 s if a command that it needs is lost.
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   persistent change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
@@ -229,23 +229,12 @@ Tester models reported these on a development version whose commits are lost. Th
 - A change by another node expires all cached names of files in its directory, not one.
   Directories move at about 85/s in the whole cluster ([readers](readers-beside-writers.md)).
 
-### Slower than 1.1.1
-
-These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1 [cost more](../CHANGELOG.md#slower).
-
-- Sequential reads of 4 KiB run at 64% of 1.1.1, with a wide range. The cause is not known ([figures](../docs/benchmarks.md#other-workloads)).
-- Appends to one file from 64 nodes run at about three quarters of 1.1.1, 12,000 to 19,000 per second on 8 cores, since each size must
-  reach the nodes that have it open ([numbers](read-forwarding.md)).
-- On 8 cores, a scratch file takes up to 4.6 times as long beside 8 streams, against a target of 3. Beside readers, that is slower than
-  1.1.1 ([streams](stream-threads.md)).
-- Exact times cost about half the rate at which 8 nodes add persistent names to one directory, and a lost node that had the
-  times cached stalls such changes until its eviction. The publish comparison in
-  `docs/peers.md` has not been repeated ([directory times](directory-times.md)).
+### Costs of coherence
+- A lost node that had the times of a directory cached stalls persistent changes there until its eviction ([directory times](directory-times.md)).
 - On Linux 6.6 to 6.15, each `read` of a node with writable pages first inspects its caller in `/proc`. Not measured ([mapped reads](mapped-reads.md)).
 - The [write intent](recorded-losses.md#the-write-intent) of format 2 adds about 2 ms to each turn of a node at a writable mapping. A load commits it even during a freeze.
 - [Render jobs](render-jobs.md) are 1.3 times as fast as on MooseFS with `durability=close` and seals, against a target of 2. With the defaults, MooseFS wins 9 of 20.
   The first sequential read of a sealed file ran at 206 MB/s against 465 in one run, and at 589 against 424 in another.
-- Sealed files have not been tested on a kernel before 6.6, or with a daemon without root. Reading `system.rollfs.seal` below `.snapshots` gives `EROFS`.
 - Each `write` of a file, any use by another node, and below 4 MiB each local `stat` or `open`, drops all of its writable pages, and its lock moves for the whole file. Three nodes
   reach about 100 locks/s each in `ping_pong -rw -m` ([mappings](coherent-mappings.md)).
 
@@ -254,31 +243,22 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - [Writers](deferred-writes.md): with `durability=close`, sequential writes reach 0.89 GB/s of 1.5, and `rsync` of small files gains nothing, since it sets attributes after the `close`.
   By default, the writers of one file on one node take a commit each, so 12 on 3 nodes take 5.8 times as long as with a file each, against 2. A write above 512 KiB moves the lock, and one of 64 KiB takes four disk commands.
 - A `stat` on another node makes later overwrites of a deferring file's data wait for their commits.
-- One node makes about 650 scratch files/s in a shared directory, against 400 before on the same kind of machine and a target of 1,100. No [protocol floor](name-path.md#floors) met 25 ms at 24,000 files/s there.
-- The scratch capacity of `39bb87c` is 18,750 files/s (12,750-21,000), against a target of 30,000. It is 1.5 times that of 1.1.1 instead of
-  twice, and 1.3 times in trials of 6 s. The searches of 1.1.1 began at half the rate, and their final trials lasted 30 s instead of 300 s.
-  Part of the gain needs many daemons on one machine ([trials](capacity-1.2.md)).
-- The p99 at 5,000 files/s was 9.0 ms (8.0-31.2) at `24b6770`, against 6 ms, and was not measured at `39bb87c`. In the first 45 s of a new cluster
-  at 12,000 files/s, the p99 is 356 to 3,014 ms; the target for the first 5 s at 5,000 is 25 ms.
-- In a run with a steal of 4.9%, a trial of 300 s at 15,000 files/s had a scratch p99 of 6 s. The cause was not isolated.
-- Above the capacity, the scratch p99 still rises steeply: to 0.16 to 0.73 s at 24,000 files/s in the other runs. Daemons that are
+- One node makes about 650 scratch files/s in a shared directory, against a target of 1,100. No [protocol floor](name-path.md#floors) met 25 ms at 24,000 files/s there.
+- Above the capacity, the scratch p99 rises steeply. Daemons that are
   [bound to CPUs](cpu-binding.md) lengthen the tail of a new cluster on one machine, and a real-time task on such a CPU
   delays calls by about 0.5 s, at most once in 30 s.
-- Not measured for 1.2: the capacity with `--fsync`, the FUSE floor, one of 64 nodes killed at 80% of
-  the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)), and the [other figures of 1.1](../docs/benchmarks.md#figures-from-release-11).
-- The daemons take 3.6 cores of user time at 12,750 files/s, against a budget of 2.5 at 10,000. The resident size under
-  load, and the stall of a huge page fault on a fragmented machine, were not measured with the heap on huge pages
-  ([messages](cheap-messages.md)).
-- The [recorded profiles and the slabs](user-time.md) save about 30% of the user time on 8 cores.
-  Their own gain was not measured on 32 cores, and nothing reports an outdated profile. A scratch file takes 27 coroutine frames against a
-  budget of 20. Slabs replace its `malloc` calls, but it allocates as many objects as before.
-- A scratch file that a second node opens waits for 7.3 round trips, against a budget of 6. A persistent create among scratch files
-  takes about 1.5 times as long as under bucket locks ([name locks](name-locks.md)).
-- A background call takes about 2.9 FUSE requests and a scratch file 8.5, against a minimum of 8. The first second of a new cluster at 30,000
-  files/s has a simulated p99 of 16 ms, but the first 5 s at 5,000/s on real mounts have 266 to 336 ms ([name locks](name-locks.md)).
-- On 8 cores, `du` reaches 12,000 files/s of 20,000, `rm -rf` 3,200 to 6,400 of 5,000, `bench listing` 13,000 to 24,000 of 50,000, and `ls -l` 6,300.
-  Those rates precede READDIRPLUS. Lock messages per background call are 0.21 on 16 nodes,
-  and were not measured on 64 ([range locks](range-locks.md)).
+- Nothing reports an outdated [optimization profile](user-time.md).
+
+### Last measured before 1.3
+
+These were misses or losses then, and have not been measured again. Each link has the figures.
+
+- Sequential 4 KiB reads, [appends of 64 nodes to one file](read-forwarding.md), scratch files [beside streams](stream-threads.md) and
+  [persistent names in one directory](directory-times.md) were slower than in 1.1.1.
+- A scratch file exceeded its budget of [coroutine frames](user-time.md), and one that a second node opens that of [round trips](name-locks.md).
+- `rm -rf` and `bench listing` [missed their rates](range-locks.md).
+- Only [1.1](benchmarks-1.1.md) has figures for the capacity with `--fsync`, and for 40 million files. The resident size under load and the stall of a huge page fault
+  were never measured with the [heap on huge pages](cheap-messages.md).
 
 ## Not built
 
@@ -297,6 +277,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 
 ### Platforms and measurements
 
+- Sealed files have not been tested on a kernel before 6.6, or with a daemon without root.
 - A gateway has not been fenced while a client held a lock. The barrier after a lost lock cannot identify a client, so it keeps writing other files.
 - The checks of the initiator and of the write cache have not run on NVMe, nor the renewal after a lost heartbeat on a device.
 - The fixes for [cloned hosts](bugs/cloned_hosts_join_together.md), [path errors](bugs/multipath_error_fences_node.md) and [medium errors](bugs/medium_error_stops_recovery.md) have run only against mocks.
@@ -307,8 +288,9 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
   a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
   the mount if a thread of the dead daemon waits for it. Before Linux 6.18 and without root, a name whose invalidation the crash prevented keeps
-  its file until the kernel needs memory. A barred process's identifier can be reused between the crash and the restart.
+  its file until the kernel needs memory. The identifier of a process that lost a lock can be reused between the crash and the restart.
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
+- The examples of [Containers](../docs/containers.md) have not run with Docker, Podman or Kubernetes. Podman 4.3 could not start a container, since the test machine did not let it raise `RLIMIT_NOFILE`.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it.
 - The comparison with other filesystems and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
@@ -319,7 +301,6 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
   or an entry `.snapshots` from format 1.
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
   reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
-- The handover section `fuse.process_lineage` has no golden bytes.
 - Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced.
 - With the code of `writeback`, two cases lost their tests: the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce, and a crash with an uncommitted extended attribute.
 - No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
@@ -333,7 +314,7 @@ These figures, and those of the next section, are from 1.2.0. The fixes of 1.2.1
 - `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
 - The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
-- The handover sections `fuse.watched_pages`, `fuse.immutable_files` and `fuse.program_versions` have no golden bytes.
+- The handover sections `fuse.process_lineage`, `fuse.watched_pages`, `fuse.immutable_files` and `fuse.program_versions` have no golden bytes.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
