@@ -116,6 +116,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 ## Performance
 
 - [benchmarks-1.1](benchmarks-1.1.md): The capacity, throughput, scale and memory of 1.1
+- [benchmarks-1.2](benchmarks-1.2.md): The published figures of 1.2.0 and 1.2.1, and their method
 - [capacity-1.2](capacity-1.2.md): The scratch capacity of 1.2 against 1.1.1
 - [scratch-capacity](scratch-capacity.md): The first optimizations of the main job
 - [capacity-profile](capacity-profile.md): The profile of the main job on 32 cores

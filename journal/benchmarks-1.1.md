@@ -250,7 +250,7 @@ a warm-up as long as the measurement. Throughput is that of `unlink-storm`, over
 build is commit `46855b9` at `-O2`. The 32-core machine was 97% idle before the runs, whose own threads
 raised the load average to 1,030.
 
-![Throughput and p99 by node count](../docs/scale.svg)
+![Throughput and p99 by node count](scale.svg)
 
 | Nodes | `cluster up`, s | Throughput, files/s | Farm, files/s | p50, ms | p99, ms | Background p99, ms |
 |---:|---:|---:|---:|---:|---:|---:|

@@ -4,7 +4,7 @@ Each series has six searches that alternate between release 1.1.1 (`ca00f7a`) an
 
 ## Second series: `39bb87c`
 
-[Benchmarks](../docs/benchmarks.md#method) has the method and the machine. **The final trials of 1.1.1 lasted 30 s, and those of 1.2 300 s.** The
+[Benchmarks](benchmarks-1.2.md#method) has the method and the machine. **The final trials of 1.1.1 lasted 30 s, and those of 1.2 300 s.** The
 warm-up and the search began at 6,000 files/s for 1.1.1, and at 12,000 for 1.2. No run reached its timeout of 270 or 830 s.
 
 | Run | Version | Capacity, files/s | Highest rate that passed for 6 s | Longest call of the final trial, ms | Its frame p99, ms | Image, GiB | Duration, s | Steal |

@@ -1,5 +1,20 @@
 # Capacity against 1.2.1
 
+## Against 1.2.0 and the baseline: `33edbb9`
+
+[Benchmarks](../docs/benchmarks.md#earlier-versions-and-the-demo) has the method. The median is 5.9 times that of the baseline, and equals that of 1.2.0 within the noise. No run had an error, and each fsck was clean.
+
+| Version | Final trials of 10 s in each run: files/s (scratch p99, ms) | p99 of the first 5 s, ms |
+|---|---|---|
+| `33edbb9` | 19,375 (34), 16,469 (24); 14,375 (18); 19,375 (114), 16,469 (36), 13,999 (20) | 86; 110; 98 at 10,000/s |
+| 1.2.0 | 19,375 (28), 16,469 (45), 13,999 (15); 19,375 (56), 16,469 (29), 13,999 (12); 19,375 (19) | 705; 541; 340 at 10,000/s |
+| `d46d2a8` | 2,422 (26), 2,059 (22); 2,422 (24); 3,125 (24) | 123; 199; 145 at 2,500/s |
+
+- Two runs of `33edbb9` had a p99 of 19.7 and 20.7 ms at 19,375/s for 3 s, like `7a734d0` [in trials of 2 s](capacity-attribution.md#variants). So the later features show no loss.
+- Those runs, and two of 1.2.0, failed the same rate for 10 s right afterward. This was not traced. The deletion of frames begins at about that time.
+- The baseline has a p99 of 22 to 26 ms already at 1,250/s, so small differences move its capacity far. [Another machine](benchmarks-1.1.md#scratch-capacity) gave it 5,313/s.
+- At 16,469/s, a file took 380 us of user and 602 us of system time in the daemons, 15.0 FUSE requests, 5.3 peer messages and 4.1 disk commands.
+
 ## Second series: `2896900`
 
 **The target of 1.5 times is missed.** The median capacity is 14,375 files/s, 1.18 times that of 1.2.1, and the ranges overlap. This series shows no gain of capacity over the first.

@@ -1,6 +1,6 @@
 # What the fixes of 1.2.1 cost, and which checks have run
 
-Each file in [bugs](bugs) has the cost of its own fix. [Benchmarks](../docs/benchmarks.md#release-121) has the method and the last
+Each file in [bugs](bugs) has the cost of its own fix. [Benchmarks](benchmarks-1.2.md#release-121) has the method and the last
 comparison of the main job. Two earlier ones had almost no steal, so they separate the costs better:
 
 | Three runs each | Scratch p50, ms | Scratch p99, ms | CPU of a run, s |

@@ -1,7 +1,7 @@
 # Deferring writes until close
 
 Each `write` waited for a commit, so GNU ld took 26 s instead of 0.3 s, and `tar -x` over five commits per file. The `writeback` of 1.2.0 was
-fast, but lost data silently. [Durability](../docs/durability.md) describes its replacement, and [benchmarks](../docs/benchmarks.md#writers) has the figures.
+fast, but lost data silently. [Durability](../docs/durability.md) describes its replacement, and [benchmarks](../docs/benchmarks.md#one-thread) has the figures.
 
 | Question | Option | Result |
 |---|---|---|
