@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/bench_fixture.h"
+#include "bench/coarse_clock_monitor.h"
 #include "tools/history/history_report.h"
 #include "tools/history/history_workloads.h"
 
@@ -79,6 +80,14 @@ class HistoryRunTest : public BenchFixture {
     return events;
   }
 
+  HistoryVerdict check_local_history(std::vector<HistoryEvent> events,
+                                     HistoryCheckOptions options) {
+    options.file_time_resolution =
+        std::max(options.file_time_resolution, coarse_clock_.update_max_lag());
+    return check_history(std::move(events), options);
+  }
+
+  CoarseClockMonitor coarse_clock_;
   // Other programs use the same filesystem, so its free space proves nothing.
   HistoryOptions options_{.mountpoints = mountpoints_,
                           .duration = 500ms,
@@ -93,7 +102,7 @@ TEST_F(HistoryRunTest, SingleMountPassesAndRecordFileRoundTrips) {
   options_.record_path = directory_ / "record";
   const History history = record_history(options_).value();
   const HistoryVerdict verdict =
-      check_history(history.events, {.faulty_nodes = std::set<uint32_t>()});
+      check_local_history(history.events, {.faulty_nodes = std::set<uint32_t>()});
   const nlohmann::json json = nlohmann::json::parse(format_history_json(verdict));
   EXPECT_EQ(json["ok"], true) << format_history_text(verdict);
   EXPECT_GT(json["workloads"]["register"]["read_count"], 0);
@@ -117,7 +126,7 @@ TEST_F(HistoryRunTest, MergesRecordsOfTwoProcesses) {
 
   const History merged = read_history_files({options_.record_path, follower.record_path}).value();
   const HistoryVerdict verdict =
-      check_history(remove_overlapping_truncate_reads(merged.events), {.clock_skew = 1ms});
+      check_local_history(remove_overlapping_truncate_reads(merged.events), {.clock_skew = 1ms});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
   const History partial = read_history_files({options_.record_path}).value();
   EXPECT_EQ(check_history(partial.events, {}).violations.get_count(HistoryRule::kIncompleteHistory),
@@ -128,8 +137,8 @@ TEST_F(HistoryRunTest, VanishedMountGivesErrorsButNoViolation) {
   options_.duration = 1s;
   const History history =
       record_with_action(options_, [&] { redirect_mount(0, bare_mountpoint_); });
-  const HistoryVerdict verdict = check_history(remove_overlapping_truncate_reads(history.events),
-                                               {.faulty_nodes = std::set{0U}});
+  const HistoryVerdict verdict = check_local_history(
+      remove_overlapping_truncate_reads(history.events), {.faulty_nodes = std::set{0U}});
   EXPECT_EQ(count_violations_other_than_tearing(verdict), 0) << format_history_text(verdict);
   EXPECT_FALSE(verdict.nodes[0].errors.empty());
   EXPECT_TRUE(fs::is_empty(bare_mountpoint_));

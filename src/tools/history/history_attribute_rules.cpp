@@ -65,9 +65,8 @@ class ChangeIndex {
 
 void check_modification_time(const HistoryEvent& status, const HistoryEvent& change,
                              const ObjectCheckContext& context, HistoryViolations& violations) {
-  // A file may get its times from a coarse clock.
-  constexpr Duration kFileTimeResolution = 20ms;
-  const WallTime earliest_time = change.start_time - context.clock_skew - kFileTimeResolution;
+  const WallTime earliest_time =
+      change.start_time - context.clock_skew - context.file_time_resolution;
   if (std::cmp_less(status.value, earliest_time.time_since_epoch().count())) {
     violations.add(HistoryRule::kStaleTime, "the modification time is older than the last change",
                    {status, change});

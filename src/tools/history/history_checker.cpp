@@ -319,6 +319,7 @@ HistoryVerdict check_history(std::vector<HistoryEvent> events, const HistoryChec
   summarize_calls(events, verdict);
   extend_reads_after_aborts(events);
   const ObjectCheckContext context{.clock_skew = options.clock_skew,
+                                   .file_time_resolution = options.file_time_resolution,
                                    .unfinished_nodes = check_completeness(events, verdict)};
   for (const HistoryEvent& event : events) {
     check_call(event, options, verdict.violations);

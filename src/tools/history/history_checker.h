@@ -12,6 +12,7 @@ struct HistoryCheckOptions {
   Duration clock_skew{};  // The largest difference between the clocks of two recorders.
   // If present, a failed call on any other node is a violation.
   std::optional<std::set<uint32_t>> faulty_nodes;
+  Duration file_time_resolution = 20ms;  // A file may get its times from a coarse clock.
 };
 
 struct HistoryNodeSummary {

@@ -92,6 +92,7 @@ class HistoryViolations {
 struct ObjectCheckContext {
   // One call precedes another only if it ended more than this before the other started.
   Duration clock_skew{};
+  Duration file_time_resolution{};
   // Nodes whose record is cut short. They may have written values that no event shows.
   std::set<uint64_t> unfinished_nodes;
 };
