@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
@@ -33,6 +34,11 @@ FuzzTarget make_disk_connection_target();
 FuzzTarget make_log_target();
 FuzzTarget make_mount_handover_target();
 FuzzTarget make_node_handover_target();
+
+// An input is the content of one section of `tags`, which is added to the handover `state`.
+FuzzTarget make_section_target(const std::shared_ptr<const Bytes>& state,
+                               const std::vector<std::string>& tags,
+                               const std::function<Result<>(Bytes)>& restore_state);
 
 // The first byte of an input selects the one of `parts` that receives the rest.
 FuzzTarget combine_targets(std::vector<FuzzTarget> parts);

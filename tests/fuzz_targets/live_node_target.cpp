@@ -93,6 +93,8 @@ FuzzTarget make_live_node_target() {
                  encode),
        make_seed(Channel::kFileLock, list_file_lock_samples(), encode_file_lock_message),
        make_seed(Channel::kWrite, list_forwarding_samples(live.file), encode),
+       make_seed(Channel::kOpenFile, list_open_file_samples(live.file), encode_open_file_message),
+       make_seed(Channel::kScratchTimes, list_scratch_times_samples(), encode),
        make_seed(Channel::kSnapshot, list_snapshot_samples(), encode_snapshot_message),
        make_seed(Channel::kGrowth, list_growth_samples(), encode_growth_message)}};
   for (const MembershipMessage& message : list_membership_samples(view)) {

@@ -43,7 +43,8 @@ std::vector<LockMessage> list_lock_samples(LockName name, uint64_t epoch) {
            LockDenial{name, kExclusive}, LockCallback{name, {kExclusive, kNull}},
            LockRelease{name, kExclusive, kNull, value},
            LockReport{{{name, kProtectedRead, value}}, {shard}},
-           MirrorUpdate{1, {{name, kExclusive}}, {shard}, {0}}, MirrorAcknowledgement{1}}) {
+           MirrorUpdate{1, {{name, kExclusive}}, {shard}, {0}}, MirrorAcknowledgement{1},
+           ViewNotice{}}) {
     messages.push_back({kSampleVersion, epoch, body});
   }
   return messages;
@@ -66,7 +67,25 @@ std::vector<ForwardingMessage> list_forwarding_samples(InodeId file) {
                              .data = Bytes(3)};
   return {{kSampleVersion, request},
           {kSampleVersion, WriteRequest{.id = 1, .file = file, .is_query = true}},
-          {kSampleVersion, WriteReply{1, WriteOutcome::kStale, true, file}}};
+          {kSampleVersion, WriteReply{1, WriteOutcome::kStale, true, file}},
+          {kSampleVersion, ReadRequest{1, file, 0, 3}},
+          {kSampleVersion, ReadReply{1, LockValue(Bytes(LockValue::kShortSize)), Bytes(3)}}};
+}
+
+std::vector<OpenFileMessage> list_open_file_samples(InodeId file) {
+  return {{kSampleVersion, 1, SizeUpdate{file, {2, 3}}},
+          {kSampleVersion, 1, UseQuery{file}},
+          {kSampleVersion, 1, WatcherReply::kOpen},
+          {kSampleVersion, 1, PermissionUpdate{{file}, 2}},
+          {kSampleVersion, 1, HolderQuery{file}},
+          {kSampleVersion, 1, RelayRequest{{file, {2, 3}}, {{1, 2}}}},
+          {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}},
+          {kSampleVersion, 1, DataPush{file, 2, 0, true, Bytes(kBlockSize)}}};
+}
+
+std::vector<ScratchTimesMessage> list_scratch_times_samples() {
+  return {{kSampleVersion, ScratchTimesKind::kRequest},
+          {kSampleVersion, ScratchTimesKind::kBatch, {{1, {2, 3}}}}};
 }
 
 std::vector<GrowthMessage> list_growth_samples() {
@@ -86,6 +105,10 @@ Bytes encode_sample(const ForwardingMessage& message) {
   return std::visit(
       [&](const auto& body) { return encode_forwarding_message(message.version, body); },
       message.body);
+}
+
+Bytes encode_sample(const ScratchTimesMessage& message) {
+  return encode_scratch_times(message.version, message.kind, message.times);
 }
 
 Bytes encode_sample(const MembershipMessage& message) {

@@ -1,11 +1,10 @@
 // The decoders of the messages between nodes, from the disk stand-in and on the control socket.
 #include "disk/protocol.h"
-#include "fs/directory/scratch_time_exchange.h"
-#include "fs/open_files/open_file_codec.h"
 #include "fs/space/reference_claims.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
 #include "node/control/control_protocol.h"
+#include "rpc/frame_cipher.h"
 
 namespace rollfs {
 namespace {
@@ -24,6 +23,23 @@ Result<> decode_control_request(ByteSpan input) {
   return {};
 }
 
+// `input` is not an authentic frame. As a payload, it gives a frame that opens exactly once.
+Result<> check_frame_ciphers(ByteSpan input) {
+  for (const FrameVersion version :
+       {FrameVersion::kPoly1305, FrameVersion::kChaCha20Poly1305, get_highest_frame_version()}) {
+    FrameCipher cipher(version, FrameKey{std::byte{1}});
+    Bytes payload(input.size() - std::min(input.size(), sizeof(FrameTag)));
+    CHECK(!cipher.open_frame(input, payload));
+    Bytes frame(input.size() + sizeof(FrameTag));
+    cipher.seal_frame(input, frame);
+    payload.resize(input.size());
+    CHECK(cipher.open_frame(frame, payload) && as_text(payload) == as_text(input));
+    cipher.finish_frame(frame.size());
+    CHECK(!cipher.open_frame(frame, payload));
+  }
+  return {};
+}
+
 }  // namespace
 
 FuzzTarget make_message_target() {
@@ -39,32 +55,18 @@ FuzzTarget make_message_target() {
                              encode_file_lock_message),
       make_round_trip_target(list_forwarding_samples(kRootInode), decode_forwarding_message,
                              encode),
-      make_round_trip_target(
-          std::vector<OpenFileMessage>{
-              {kSampleVersion, 1, SizeUpdate{kRootInode, {2, 3}}},
-              {kSampleVersion, 1, UseQuery{kRootInode}},
-              {kSampleVersion, 1, WatcherReply::kOpen},
-              {kSampleVersion, 1, PermissionUpdate{{kRootInode}, 2}},
-              {kSampleVersion, 1, HolderQuery{kRootInode}},
-              {kSampleVersion, 1, RelayRequest{{kRootInode, {2, 3}}, {{1, 2}}}},
-              {kSampleVersion, 1, HolderList{{{1, 2}, {3, 4}}}}},
-          decode_open_file_message, encode_open_file_message),
+      make_round_trip_target(list_open_file_samples(kRootInode), decode_open_file_message,
+                             encode_open_file_message),
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
       make_round_trip_target(list_snapshot_samples(), decode_snapshot_message,
                              encode_snapshot_message),
-      make_round_trip_target(
-          std::vector<ScratchTimesMessage>{
-              {kSampleVersion, ScratchTimesKind::kRequest},
-              {kSampleVersion, ScratchTimesKind::kBatch, {{1, {2, 3}}}}},
-          decode_scratch_times,
-          [](const ScratchTimesMessage& message) {
-            return encode_scratch_times(message.version, message.kind, message.times);
-          }),
+      make_round_trip_target(list_scratch_times_samples(), decode_scratch_times, encode),
       make_round_trip_target(std::vector<ClaimMessage>{{1, 2, 3, 1, {{4, 5}, {16, 1}}}},
                              decode_claim_message, encode_claim_message),
       {decode_disk_result,
        {concatenate_bytes(DiskResponseHeader{}, encode_disk_statistics({}).get_span())}},
       {decode_control_request, {concatenate_bytes(as_bytes(control_request))}},
+      {check_frame_ciphers, {Bytes(), Bytes(2 * sizeof(FrameTag))}},
   });
 }
 

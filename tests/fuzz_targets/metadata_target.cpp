@@ -13,7 +13,10 @@
 #include "format/view_codec.h"
 #include "format/xattrs.h"
 #include "fs/directory/bucket_value.h"
+#include "fs/directory/directory_times_value.h"
+#include "fs/directory/name_value.h"
 #include "fs/inode/inode_value.h"
+#include "fs/shared_memory/shared_memory_formats.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "fuzz_targets/message_samples.h"
 #include "support/acl_value.h"
@@ -48,6 +51,14 @@ Result<Superblock> decode_any_superblock(ByteSpan input) {
   CHECK(layout.get_record_offset((layout.group_count * layout.records_per_group) - 1) <
         last_block * kBlockSize);
   return layout;
+}
+
+Result<> recover_shared_memory(ByteSpan input) {
+  Bytes header = copy_resized(input, std::min(input.size(), kSharedMemoryHeaderSize));
+  std::ignore = find_lmdb_threads(header);
+  mark_writer_dead(header, decode_lmdb_meta_page(header).value_or(LmdbMetaPage{}).transaction_id);
+  mark_reader_dead(header);
+  return {};
 }
 
 class MetadataTargets : FormatSamples {
@@ -139,6 +150,17 @@ class MetadataTargets : FormatSamples {
             encode_dead_list_index),
         make_copy_target(MetadataType::kInode, encode_inode(make_full_inode().fields, {})),
         make_copy_target(MetadataType::kDirectoryBucket, encode_bucket({.history = {1, 2}})),
+        make_payload_target(
+            MetadataType::kSystemRecord, QuotaNode{{{QuotaKey{}, {{1, 2}}}}, {3}},
+            [](const Metadata& record, const Superblock& layout) {
+              return decode_quota_record(kSystemRecord, record, layout);
+            },
+            [](const QuotaNode& root) {
+              return encode_quota_record(kSystemRecord, {}, root).payload;
+            }),
+        make_directory_times_value_target(),
+        make_name_value_target(),
+        {recover_shared_memory, {Bytes(kSharedMemoryHeaderSize)}},
     });
   }
 
@@ -179,8 +201,8 @@ class MetadataTargets : FormatSamples {
   }
 
   template <typename T, typename Decoder, typename Encoder>
-  static FuzzTarget make_lock_value_target(const std::vector<T>& samples, Decoder decode,
-                                           Encoder encode) {
+  static FuzzTarget make_lock_value_target(const std::vector<T>& samples, const Decoder& decode,
+                                           const Encoder& encode) {
     return make_round_trip_target(
         samples,
         [=](ByteSpan input) -> Result<T> {
@@ -270,6 +292,35 @@ class MetadataTargets : FormatSamples {
     return {run_input,
             {concatenate_bytes(encode_short_inode_value(file, 1)),
              concatenate_bytes(encode_inode_value(converted, superblock_))}};
+  }
+
+  [[nodiscard]] FuzzTarget make_directory_times_value_target() const {
+    const auto run_input = [](ByteSpan input) -> Result<> {
+      const auto value = decode_directory_times_value(read_lock_value(input));
+      if (!value) {
+        return make_error(EBADMSG);
+      }
+      encode_directory_times_value(*value);
+      TRY(decode_directory_times(value->home));
+      return {};
+    };
+    const Metadata record =
+        wrap_payload(MetadataType::kDirectoryTimes, encode_directory_times(times_));
+    return {run_input, {concatenate_bytes(encode_directory_times_value({1, record}))}};
+  }
+
+  [[nodiscard]] FuzzTarget make_name_value_target() const {
+    const PendingName sample{kRootInode, entries_.front()};
+    return make_lock_value_target<NameValue>(
+        {{sample.entry.inode, 1}},
+        [=](const LockValue& value) {
+          return decode_name_value(value, sample.parent, sample.entry.name);
+        },
+        [=](const NameValue& value) {
+          PendingName name = sample;
+          name.entry.inode = value.inode;
+          return encode_name_value(name, value.inode_version);
+        });
   }
 
   static FuzzTarget make_acl_target() {

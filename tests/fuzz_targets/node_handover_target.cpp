@@ -34,7 +34,13 @@ FuzzTarget make_node_handover_target() {
     parts.push_back({run_input, {concatenate_bytes(ByteSpan(*golden).subspan(begin, size))}});
   }
   CHECK(!parts.empty());
-  return combine_targets(std::move(parts));
+  return combine_targets(
+      {combine_targets(std::move(parts)),
+       make_section_target(
+           golden,
+           {"dlm.implied_locks", "dlm.watchers", "fs.epochs", "fs.excess_orphans",
+            "fs.grace_period"},
+           [cluster](Bytes state) { return restore_node_state(*cluster, std::move(state)); })});
 }
 
 }  // namespace rollfs
