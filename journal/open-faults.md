@@ -195,14 +195,16 @@ Tester models reported these on a development version whose commits are lost. Th
 - At 5,000 files/s on 64 nodes, the scratch p99 [misses 6 ms](capacity-1.3.md). That of a new cluster was 13 to 21 ms over its first 10 s; the [first 5 s](cold-start.md) alone, with a target of 25 ms, last gave 141 ms and more, on an earlier build.
   A file that a second node opens
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
-- No rolling upgrade has passed on 64 nodes, and a chaos run only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
+- The [rolling upgrade of 64 nodes](upgrade-1.3.md#runs) failed its check of the logs: three nodes could not lower a cached size during the return to 1.2.1. Not traced.
+  The slowest live upgrades [miss the pause target](../docs/handover.md#pause). `METHOD=remount` has not run with the whole cycle.
+- A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
   A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced. The sanitizers have not run.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
   `SCHED_BATCH` has not been measured beside real renderers.
-- Not measured: one of 64 nodes killed at 80% of the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)). `upgrade cluster` has run only on 3 idle nodes, and never with a node that crashes meanwhile.
+- Not measured: one of 64 nodes killed at 80% of the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)).
 
 ### Stalls
 
@@ -293,7 +295,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 - The examples of [Containers](../docs/containers.md) have not run with Docker, Podman or Kubernetes. Podman 4.3 could not start a container, since the test machine did not let it raise `RLIMIT_NOFILE`.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
   it (EL9) counts as lacking it.
-- The comparison with other filesystems and the pause of a live upgrade were [measured only for 1.1](measurements-1.1.md).
+- The comparison with other filesystems was [measured only for 1.1](measurements-1.1.md).
 
 ### Gaps in the tests
 
