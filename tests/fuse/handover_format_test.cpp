@@ -204,6 +204,15 @@ TEST_F(SessionStateTest, RejectsEveryTruncation) {
   }
 }
 
+TEST_F(SessionStateTest, RejectsRequestForUnknownInode) {
+  // The opcode, the identifier and the inode of the GETATTR.
+  const auto fields =
+      std::ranges::search(state_, parse_hex("03000000 0c00000000000000 0200000000000000"));
+  ASSERT_FALSE(fields.empty());
+  fields.back() = std::byte{1};
+  EXPECT_EQ(get_error_code(restore_session(state_)), EBADMSG);
+}
+
 TEST(HandoverProtocolTest, RefusesKernelProtocolThatItWouldMisread) {
   const KernelProtocol protocol{38, 0x50440423, 0x10, 1 * kMiB};
   EXPECT_OK(check_inherited_protocol(protocol));

@@ -126,6 +126,7 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
     reader.require(Operations::find_handler(request.header.opcode).execute != nullptr &&
                        request.header.nodeid < table_.get_id_limit(),
                    "a waiting request has an unknown opcode or inode");
+    TRY(reader.get_status());
     submit_request(request);
   }
   reader.read_section(kTwinSection, [&] { reader.read<EmptyTwinTable>(); });
