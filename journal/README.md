@@ -153,6 +153,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [observed-changes](observed-changes.md): Which changes an observation makes durable in that model
 - [history-checker](history-checker.md): Checking the promises from a record of calls on real mounts
 - [fuzzing](fuzzing.md): The fuzz targets, their runs and their findings
+- [sanitizers-1.3](sanitizers-1.3.md): The sanitizer and fuzzer runs of 1.3, and what they did not cover
 - [fault-audit](fault-audit.md): The audit of the promises of 0.1.0
 - [promise-audit](promise-audit.md): The audits of the promises of 1.1 and 1.2
 - [manual-audit](manual-audit.md): Where the manual of 1.2.0 was weaker than the requirements or contradicted itself

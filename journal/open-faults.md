@@ -199,7 +199,7 @@ Tester models reported these on a development version whose commits are lost. Th
   The slowest live upgrades [miss the pause target](../docs/handover.md#pause). `METHOD=remount` has not run with the whole cycle.
 - A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
-  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced. The sanitizers have not run.
+  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
@@ -321,9 +321,9 @@ These were misses or losses then, and have not been measured again. Each link ha
 - Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
   `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of
-  forwarded reads. Streams have run neither under ThreadSanitizer nor on a block device.
+  forwarded reads. Streams have not run on a block device, and their test depends on the speed of the machine: it times out under ThreadSanitizer.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
-  The scenarios and the fuzzers have not run under sanitizers for 1.2, nor anything under ThreadSanitizer.
+  Only [a part of the tests](sanitizers-1.3.md) has run under sanitizers, before the last fixes of 1.3. ThreadSanitizer does not support private descriptor tables.
 - No test shows that a mount survives a remote rename on a kernel without `CONFIG_STACKTRACE`.
 - Only chaos runs test four fixes: the wait for a starved worker that refreshes permissions, the two bounds of a stop, and the omitted scan after an abort.
 - The chaos verdict counts a pause of the whole disk toward a stall, and allows a fenced node's failed call only 1 s after its rejoin. Either can
