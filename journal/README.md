@@ -129,7 +129,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
 - [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups
 - [capacity-attribution](capacity-attribution.md): What each part of the main job costs, and nine variants
-- [capacity-1.3](capacity-1.3.md): Three alternating capacity searches against 1.2.1
+- [capacity-1.3](capacity-1.3.md): Capacity searches against 1.2.1, 1.2.0 and the baseline
 - [cpu-time-1.3](cpu-time-1.3.md): The profile of the main job in 1.3, byte copies, batch scheduling, and the gain of each predictor
 - [polling](polling.md): Polling for the next request of a sequential program
 - [prefetch-and-handoff](prefetch-and-handoff.md): Read-ahead, stat-ahead and the handoff of a new file

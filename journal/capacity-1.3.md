@@ -1,5 +1,24 @@
 # Capacity against 1.2.1
 
+## Release measurement: `03c4ff3`
+
+[Benchmarks](../docs/benchmarks.md#main-job) has the method and the results. **The ratio of 1.65 comes from a flawed search.** To save time, it began at 10,000 files/s after a warm-up of 5 s.
+Release 1.2.1 failed both attempts at that rate in every run, with a p99 of 32 to 101 ms, and later passed 9,688/s with 18 to 20 ms in two runs. So its cold start ended the search, not its capacity.
+A comparison needs a warm-up of 25 s, as in the first series.
+
+| Run | Wait for the host's CPUs, s | Final trials of 30 s: files/s (scratch p99, ms) | Daemons' user and system time per file in the last, us |
+|---|---:|---|---|
+| 1.2.1 | 89 | 9,375 (25.3), 7,969 (19.7) | 603, 1,089 |
+| `03c4ff3` | 356 | 14,375 (23.0) | 437, 663 |
+| 1.2.1 | 27 | 9,688 (18.2) | 592, 990 |
+| `03c4ff3` | 84 | 19,375 (36.4), 16,469 (19.5) | 363, 587 |
+| 1.2.1 | 23 | 9,688 (19.5) | 567, 992 |
+| `03c4ff3` | 41 | 18,750 (49.2), 15,938 (20.0) | 340, 619 |
+
+- The waits cover all measurements of a run. That of 356 s probably explains the highest latencies of 1.3.0 at 17,000 and 21,000/s.
+- The long trial lasted 291 s, which was the remaining time on the machine. Its cumulative p99 was 32 ms after 20 s, and 24 ms after 60 s.
+- The profiles are of `558103d`, from a saturated machine on which the second training job had a p99 of 6.9 s. They were not compared with profiles from an idle one.
+
 ## Against 1.2.0 and the baseline: `33edbb9`
 
 [Benchmarks](../docs/benchmarks.md#earlier-versions-and-the-demo) has the method. The median is 5.9 times that of the baseline, and equals that of 1.2.0 within the noise. No run had an error, and each fsck was clean.

@@ -188,13 +188,14 @@ Tester models reported these on a development version whose commits are lost. Th
 ### Targets of 1.3
 
 - `src/fuse` has about 25,800 lines, against a target of under 23,094. The first two tables of the known issues are not empty.
-- The [capacity](capacity-1.3.md) is 1.18 times that of 1.2.1, with overlapping ranges and trials of 12 s, against a target of 1.5 times over 300 s.
+- The [capacity](capacity-1.3.md) is 15,938 files/s against a target of 22,000, and no higher than that of 1.2.0. Three series gave 1.17, 1.18 and 1.65 times 1.2.1, against a target of 1.5; the last one understates 1.2.1.
+  No search had trials of 300 s. The capacity with `--fsync` was not measured, and that with quotas and snapshots too coarsely for its target of 95%.
 - At 12,000 files/s on 64 nodes, the scratch p99 was 348 to 614 ms while [200 quotas and 24 snapshots were created](capacity-1.3.md#with-quotas-and-snapshots). The quotas took 43 s. The cause was not traced.
 - A cold `du` is 2.97 times as fast as on 1.2.1, against a target of 3, and takes a LOOKUP per file in a single directory. A long search path is fast only within 10 s of its last lookups, and 10 s after its last change.
   With ACLs, Linux 7.3 sends a GETXATTR for each path of an ordinary user through the root directory ([listings](listings-and-lookups.md)).
-- At 5,000 files/s on 64 nodes, the scratch p99 [misses 6 ms](capacity-1.3.md). That of a new cluster was 13 to 21 ms over its first 10 s; the [first 5 s](cold-start.md) alone, with a target of 25 ms, last gave 141 ms and more, on an earlier build.
+- At 5,000 files/s on 64 nodes, the scratch p99 [misses 6 ms](capacity-1.3.md). In the [first 5 s](cold-start.md) of a new cluster it is 37 ms, against 25 ms.
   A file that a second node opens
-  takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)). The demo had a p99 of 25.9 ms, above its 25 ms, in one run on 12 cores of a busy machine.
+  takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)).
 - The [rolling upgrade of 64 nodes](upgrade-1.3.md#runs) failed its check of the logs: three nodes could not lower a cached size during the return to 1.2.1. Not traced.
   The slowest live upgrades [miss the pause target](../docs/handover.md#pause). `METHOD=remount` has not run with the whole cycle.
 - A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
@@ -204,7 +205,7 @@ Tester models reported these on a development version whose commits are lost. Th
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
   `SCHED_BATCH` has not been measured beside real renderers.
-- Not measured: one of 64 nodes killed at 80% of the capacity ([only at half of the saturated rate](separate-machines.md#a-kill-that-stopped-every-node)).
+- The kill of one of 64 nodes was [measured](../docs/benchmarks.md#kills-snapshots-and-quotas) once, at 72% of the capacity instead of 80%. Sequential writes reach 550 MB/s, against a target of 600.
 
 ### Stalls
 
@@ -302,7 +303,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 - A backup from `snapshot diff` was compared with 200,000 files, not 4 million. No test has a diff of over 262,144 records, the repair of a full volume with snapshots,
   or an entry `.snapshots` from format 1.
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
-  reads, and no extended attributes. The capacity with snapshots was not measured, and their creation only on 24 nodes.
+  reads, and no extended attributes.
 - Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced.
 - With the code of `writeback`, two cases lost their tests: the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce, and a crash with an uncommitted extended attribute.
 - No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
