@@ -17,3 +17,8 @@ did not repeat under a trace.
 
 **Test:** `regressions/upgrade_fails_directory_rename.py`, `ResolvedNamesTest`. The freezes were run with a
 variant of that script, which is not kept.
+
+**A second cause:** On saturated CPUs, 1 of 56 runs still gave one `ESTALE`. A trace showed that the record of the retry
+expired after 1 s, before the repeated RENAME had ended. Its `ENOENT` then counted as that of a first attempt, and became
+`ESTALE`. A change now notes at its start whether it is a retry (`RetryTimeoutTest`). A caller that needs over 1 s to send
+the repeated request can still get that error.

@@ -285,13 +285,13 @@ Task<bool> Operations::erase_removed_directories(RenameExpectations& expected) {
 }
 
 Task<Result<>> Operations::end_name_change(const Request& request, NameView source, NameView target,
-                                           Result<> result) {
+                                           bool is_retry, Result<> result) {
   const uint32_t thread_id = request.header.pid;
   const int error_code = result ? 0 : result.error().code;
   // The kernel unhashes both dentries after ENOENT. The repeated call waits until a pinned source
   // has moved, and then fails in its LOOKUP.
   const bool protects_directory =
-      error_code == ENOENT && !retries_.is_retrying(thread_id) &&
+      error_code == ENOENT && !is_retry &&
       ((thread_id != 0 && metadata_cache_.get_name_pins().find_pin(source) != nullptr) ||
        (source != target && table_.get_inode(table_.find_name(target)).is_directory));
   if (error_code == EINTR) {

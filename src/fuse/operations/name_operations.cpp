@@ -149,6 +149,7 @@ std::shared_ptr<NamePin> Operations::pin_directory(NameView name) {
 }
 
 Task<Result<Reply>> Operations::remove_name(Request& request) {
+  const bool is_retry = retries_.is_retrying(request.header.pid);
   const std::string_view name = ArgumentReader(request.arguments).read_string();
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   const NameView full_name{request.header.nodeid, name};
@@ -164,7 +165,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
                                  : filesystem_.unlink(parent, name, check, get_receipt(request));
     result = co_await removal;
   } while (is_stale(result) && co_await erase_removed_directories(expected));
-  CO_TRY(co_await end_name_change(request, full_name, full_name, std::move(result)));
+  CO_TRY(co_await end_name_change(request, full_name, full_name, is_retry, std::move(result)));
   // The kernel marks the directory as dead, which it would stay if a rejoin undid the removal.
   if (is_rmdir) {
     CO_TRY(co_await filesystem_.synchronize(parent));
@@ -181,6 +182,7 @@ Task<Result<Reply>> Operations::remove_name(Request& request) {
 }
 
 Task<Result<Reply>> Operations::rename(Request& request) {
+  const bool is_retry = retries_.is_retrying(request.header.pid);
   ArgumentReader arguments(request.arguments);
   const fuse_rename2_in input =
       request.header.opcode == FUSE_RENAME2
@@ -211,7 +213,7 @@ Task<Result<Reply>> Operations::rename(Request& request) {
     result = co_await filesystem_.rename(source_parent, source.text, target_parent, target.text,
                                          mode, checks, expected, get_receipt(request));
   } while (is_stale(result) && co_await erase_removed_directories(expected));
-  CO_TRY(co_await end_name_change(request, source, target, std::move(result)));
+  CO_TRY(co_await end_name_change(request, source, target, is_retry, std::move(result)));
 
   if (RecordedChange* const recorded = get_pending_request(request).recorded_change;
       recorded != nullptr && std::exchange(recorded->are_names_moved, true)) {

@@ -155,9 +155,10 @@ class Operations {
   // does to such a directory harms nothing.
   Task<bool> erase_removed_directories(RenameExpectations& expected);
   // `result` is that of a rename, or of a removal if both names are equal. Returns ESTALE if the
-  // kernel must resolve them again.
+  // kernel must resolve them again. `is_retry` is from the start of the change, which can outlast
+  // the record of a retry.
   Task<Result<>> end_name_change(const Request& request, NameView source, NameView target,
-                                 Result<> result);
+                                 bool is_retry, Result<> result);
   Task<Result<>> lock_parents(uint32_t thread_id, KernelInodeId parent,
                               std::set<KernelInodeId> other_parents);
 
