@@ -141,6 +141,7 @@ of its decision, and [the manual](../README.md#documentation) the present. [Open
 - [scale](scale.md): A thousand nodes, and 64 machines
 - [many-watchers](many-watchers.md): Costs of a file that every node has open
 - [peers](peers.md): Method and profiles of the comparison with other filesystems
+- [platforms-1.3](platforms-1.3.md): SAN scenarios, pjdfstest, fsx and other filesystems for 1.3.0
 - [load-generator](load-generator.md): An open-loop generator that shares its cores with the daemons
 - [measurements-1.1](measurements-1.1.md): Stalls, pauses and application times that were not repeated for 1.2
 

@@ -80,6 +80,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
+- `san-test.sh iscsi` [failed two of four runs](platforms-1.3.md#san-scenarios) for 1.3.0, with stalls on an overloaded host and with one old size after a pause. `fuse-test` fails in its setup.
+- The private scratch files of the peer harness take [two commits each](platforms-1.3.md#other-filesystems), and reach a sixth of the rate of 1.1. Not traced.
 - With a load average of 1,000 on 8 cores, `sendfile` of a file that 64 nodes have open with `O_RDWR` has taken up to 31 s, since each takes its lock in EX.
 - After a lazy unmount, or without privileges and a path, a remote shrink of an open file can scan all descriptors in `/proc`, and the shrinking call waits.
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.

@@ -1,6 +1,6 @@
 # Measuring beside OCFS2, GFS2, MooseFS and GlusterFS
 
-[The results](../docs/peers.md) miss the target of ping-pong, and on 16 cores those of shared scratch. This
+[Release 1.3.0](platforms-1.3.md#other-filesystems) was measured later. The results of 1.1 miss the target of ping-pong, and on 16 cores those of shared scratch. This
 page has the profiles and the attempts.
 
 ## The ratios depend on the sitting

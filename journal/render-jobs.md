@@ -9,7 +9,7 @@ The targets were to beat MooseFS in every job, and by 2 times in the geometric m
 
 ## Runs
 
-Commit `ecfd009f`, by the [documented method](../docs/peers.md#render-jobs). All eight configurations ran at once, each on 4 of 32 cores, and moved to other cores for the second run.
+Commit `ecfd009f`, with `PROFILE=none`, by `scripts/measure-render-jobs.sh` on 4 mounts each, stored on tmpfs without added latency. All eight configurations ran at once, each on 4 of 32 cores, and moved to other cores for the second run.
 Both ext4 runs shared one disk. No code was tuned to these inputs. Each cell has the seconds of both runs.
 
 | Job | ext4, root | MooseFS | rollfs | Tuned | ext4, user | MooseFS | rollfs | Tuned |
