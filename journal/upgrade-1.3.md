@@ -17,7 +17,7 @@ On 64 nodes, all 192 changes between the releases succeeded at the first attempt
 longest took 4.9 s. All 192 orphans were intact on every other node, the tree of 22,000 entries compared equal, and `fsck` was clean. The conversion took 15 s with the kill.
 `upgrade cluster` stopped when it reached the crashed node, 64 s after the crash, and its repetition completed.
 
-During the return to 1.2.1, three nodes each logged `cannot open inode ... through the mount to lower its cached size`. The farm saw no wrong data. That was not traced.
+Within 0.7 s of taking over, three daemons of 1.2.1 each logged `cannot open inode ... through the mount to lower its cached size`. The farm saw no wrong data. That was not traced.
 
 1.2.1 also took over, live, a mount of format 1 that 1.3.0 had created, both with `max_protocol=1.2` and after a rollback.
 
@@ -31,4 +31,4 @@ did not reproduce the fault, presumably because the kernel sends their requests 
 | 1.2 s | Gave up after 43 attempts and 63 s |
 | 4.8 s, reached in two further attempts; still 1.2 s for the suspension | Succeeded in attempt 38, after 68 s, with a pause of 5.1 s and no failed call |
 
-That only moves the limit. A longer drain was not tried, since it stalls all callers of the node.
+The drain of 4.8 s came too late for the release, and only moves the limit. A longer drain was not tried, since it stalls all callers of the node.
