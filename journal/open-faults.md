@@ -98,6 +98,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is uninspectable, or uses io_uring or priority inheritance.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
+- A command prints a raw JSON error if its daemon exits before it responds.
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - SQLite once reported `file is not a database` on a resumed, evicted node with the former `writeback`. Not traced.
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
@@ -183,7 +184,7 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow uninspectable read into one, is lost.
 - Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
-- Commands: a raw JSON error if the daemon exits, wrong advice to run `rollback --to 1.2`, and a reservation that `disk check` leaves on a copy.
+- Commands: wrong advice to run `rollback --to 1.2`, and a reservation that `disk check` leaves on a copy.
 
 ## Missed targets
 
