@@ -35,6 +35,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 - A lost write of an inode or a bucket is noticed only while a lock value has its version, and not by a range read. These go unnoticed too: one of a record of pending names,
   those of a slot header and its table together, and those of a bitmap, its header and that copy together. The test of single sectors injects neither stale nor unreadable ones.
+- `fsck` calls a volume clean after the lost write of a rename within one directory.
 - A converted group whose last record is in use has no copy of its header.
 - `replace_sector()` bypasses the log, so its late copy can empty the system files or disable a group until a repair. An offline rebuild erases the damage list.
 - The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
@@ -104,6 +105,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
+- A command prints a raw JSON error if its daemon dies before the reply.
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
 - With 35% of the CPUs taken by the host, the main job of 1.2.1 fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)).
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
@@ -173,6 +175,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and makes `snapshot diff` compare all files; an offline repair frees that space. One node at a time frees that space, at about 5,000 files/s.
 - On a nearly full volume with snapshots and overlapping faults, a call can wait for 31 to 38 s before its `ENOSPC`, which breaks P5: 2 of the first 1,356 seeds of
   `SnapshotSimulationTest`, such as 932. It is not traced. Damage to record 0 loses all snapshots.
+- Also without snapshots, an append to a full volume can wait over 30 s for its `ENOSPC` across two successive failures. A new volume that has grown from 256 MiB can give `ENOSPC` to `unlink`.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
@@ -204,6 +207,7 @@ Tester models reported these on a development version whose commits are lost. Th
 - A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
   A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced.
+  On `33edbb9`, seed 999 passed for 300 s at 5,000 files/s with `SCALE=0.5`. After a pause of the disk and further faults, its backlog reached 52 s and took 150 s to drain. On 24 nodes at 2,000/s, that of a 14 s pause drained in 5 s.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.
 - The main job takes 1,560 us of CPU time per scratch file at 15,000/s, against a budget of 700 us at 30,000/s. One predictor that gains only 7% is kept ([CPU time](cpu-time-1.3.md)).
@@ -303,6 +307,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 
 ### Gaps in the tests
 
+- 22 of the 25 known issues have no expected failure. `extension_fails_page_read` and `stall_across_disk_pause_and_kill` usually miss their bugs, and count as skipped.
 - A backup from `snapshot diff` was compared with 200,000 files, not 4 million. No test has a diff of over 262,144 records, the repair of a full volume with snapshots,
   or an entry `.snapshots` from format 1.
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
