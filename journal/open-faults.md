@@ -166,6 +166,8 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Space
 
+- The [independent check](verification-1.3.md#runs) on 64 nodes reported a false `EDQUOT` for two creates, without a fault. Not traced, and not repeated.
+
 - On disk format 1, [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.

@@ -51,3 +51,6 @@ Six stated limits were bugs, and are now known issues. The weakened tests are in
 | Chaos, 16 nodes, 200 s, seed 999, 800 files/s | `b827afc` | Passed |
 | Live upgrade, finalize, rollback and return, 12 nodes, 500 files/s | `b827afc` | Passed |
 | The same on 64 nodes at 5,000 files/s, on a shared machine | `c3d4fef` | Failed before the first upgrade: the nodes of 1.2.1 reached half the rate, and could not pause |
+| Chaos, 64 nodes, 600 s, seed 731904, 500 files/s | `33edbb9` | Passed |
+| The same with seed 902217 | `64d2721` | Passed: 48 rounds of faults; the longest call of a healthy node took 25.2 s |
+| An independent model's recorder, 64 nodes, 240 s, seed 640271, beside that run | `64d2721` | Failed: of 765,333 calls, two creates got an `EDQUOT` that its checker calls false. Not traced. It reported no other violation |
