@@ -45,6 +45,7 @@ endif()
 
 add_release(1.2.0)
 add_release(1.2.1)
+add_release(1.3.0)
 
 add_scenarios(regressions)
 add_scenarios(limits)
