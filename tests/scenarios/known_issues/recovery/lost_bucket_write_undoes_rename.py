@@ -1,0 +1,112 @@
+"""After the disk has dropped one acknowledged write of a bucket, names are current or give EIO.
+
+A node renames a file within its directory, calls fsync on the directory and unmounts. A proxy drops
+the first write of the bucket to its home, so a read-back would show the old version. --create
+creates a file instead. --control drops nothing.
+"""
+
+import contextlib
+import errno
+import os
+import socket
+import struct
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from urllib.parse import urlsplit
+
+from disk_image import SECTOR_SIZE, access_image, get_disk_url
+from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
+
+BUCKET_TYPE = 10
+
+
+class LossyDisk:
+    """A proxy that acknowledges the first write of a sector that `must_drop`, and does not store it."""
+
+    def __init__(self, cluster: Cluster, must_drop: Callable[[bytes], bool]) -> None:
+        self.cluster, self.must_drop, self.drop_count = cluster, must_drop, 0
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self) -> None:
+        address = urlsplit(get_disk_url(self.cluster))
+        while True:
+            node = self.listener.accept()[0]
+            disk = socket.create_connection((address.hostname, address.port))
+            for source, target in ((node, disk), (disk, node)):
+                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                arguments = (source, target, source is node)
+                threading.Thread(target=self.forward_frames, args=arguments, daemon=True).start()
+
+    def filter_request(self, frame: bytearray) -> None:
+        opcode, offset, size = struct.unpack_from("<8xBQQ", frame)
+        if opcode not in (2, 3) or len(frame) != 25 + size or "--control" in sys.argv:
+            return
+        for position in range(0, size, SECTOR_SIZE):
+            span = slice(25 + position, 25 + position + SECTOR_SIZE)
+            is_home_write = int.from_bytes(frame[span][16:24], "little") == offset + position
+            if is_home_write and not self.drop_count and self.must_drop(bytes(frame[span])):
+                frame[span] = access_image(self.cluster, offset + position, SECTOR_SIZE)
+                self.drop_count += 1
+
+    def forward_frames(
+        self, source: socket.socket, target: socket.socket, is_request: bool
+    ) -> None:
+        with contextlib.suppress(OSError), source.makefile("rb") as stream:
+            while prefix := stream.read(4):
+                frame = bytearray(stream.read(int.from_bytes(prefix, "little")))
+                if is_request and len(frame) > SECTOR_SIZE:
+                    self.filter_request(frame)
+                target.sendall(prefix + frame)
+        with contextlib.suppress(OSError):
+            target.shutdown(socket.SHUT_RDWR)
+
+    @contextlib.contextmanager
+    def mount(self) -> Iterator[str]:
+        mountpoint = f"{self.cluster.directory}/proxied"
+        os.makedirs(mountpoint, exist_ok=True)
+        url = f"tcp://127.0.0.1:{self.listener.getsockname()[1]}"
+        command = [BINARY, "mount", url, mountpoint, "--foreground"]
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, start_new_session=True
+        ) as self.daemon:
+            try:
+                assert b"mounted" in self.daemon.stdout.readline(), "the mount failed"
+                yield mountpoint
+            finally:
+                self.daemon.terminate()
+        subprocess.run(["umount", "--lazy", mountpoint], stderr=subprocess.DEVNULL)
+
+
+def main() -> int:
+    with Cluster(1, "128M") as cluster:
+        os.mkdir(cluster.get_path(0, "shot"))
+        write_file(cluster.get_path(0, "shot/draft"), b"pixels")
+        cluster.control_node(0, "stop")
+        disk = LossyDisk(cluster, lambda sector: sector[4] == BUCKET_TYPE and b"final" in sector)
+        with disk.mount() as mountpoint:
+            if "--create" in sys.argv:
+                write_file(f"{mountpoint}/shot/final", b"pixels")
+            else:
+                os.rename(f"{mountpoint}/shot/draft", f"{mountpoint}/shot/final")
+            descriptor = os.open(f"{mountpoint}/shot", os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
+        if disk.drop_count != int("--control" not in sys.argv):
+            return 2
+        cluster.control_node(0, "start")
+        try:
+            actual = sorted(os.listdir(cluster.get_path(0, "shot")))
+        except OSError as error:
+            actual = errno.errorcode[error.errno]
+        scrub = run_rollfs("scrub", "start", cluster.get_path(0), "--wait", check=False)
+    expected = ["draft", "final"] if "--create" in sys.argv else ["final"]
+    print(f"exit status of scrub={scrub.returncode}, of fsck={cluster.fsck_result.returncode}")
+    print(f"names after the fsync: {expected=} or EIO {actual=}")
+    return int(actual not in (expected, "EIO"))
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
