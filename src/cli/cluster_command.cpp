@@ -31,6 +31,8 @@ struct ClusterArguments {
   DutyCycle cycle;
   double error_rate = 0;
   uint64_t skip_count = 0;
+  uint64_t offset = 0;
+  uint64_t write_count = 1;
   bool disconnects_disk = false;
   bool is_one_way = false;
   bool prints_json = false;
@@ -144,6 +146,16 @@ Result<> run_release_writes(const ClusterArguments& arguments) {
   return {};
 }
 
+Result<> run_unreadable_sector(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return add_unreadable_sector(cluster, arguments.offset);
+}
+
+Result<> run_drop_write(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return drop_writes(cluster, arguments.offset, arguments.write_count);
+}
+
 Result<> run_grow_disk(const ClusterArguments& arguments) {
   ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kExclusive));
   return grow_disk(cluster, arguments.cluster.volume_size.value_or(0));
@@ -241,6 +253,16 @@ class ClusterParser {
     add_command("release-writes", "Execute the held writes, also those of fenced nodes",
                 run_release_writes);
 
+    add_offset_option(add_command(
+        "unreadable-sector", "Fail the reads of a sector with a medium error until it is written",
+        run_unreadable_sector));
+    CLI::App& drop =
+        add_command("drop-write", "Acknowledge the next write of a sector without executing it",
+                    run_drop_write);
+    add_offset_option(drop);
+    drop.add_option("--count", arguments_->write_count, "Number of writes to drop")
+        ->capture_default_str();
+
     CLI::App& grow = add_command("grow-disk", "Enlarge the disk, for `rollfs grow`", run_grow_disk);
     add_parsed_option(grow, "--size", arguments_->cluster.volume_size, parse_size,
                       "New size, such as 400T")
@@ -287,6 +309,12 @@ class ClusterParser {
     return command.add_option_function<NodeIndex>(
         name, [arguments = arguments_](NodeIndex index) { arguments->node_indexes = {index}; },
         description);
+  }
+
+  void add_offset_option(CLI::App& command) {
+    add_parsed_option(command, "--offset", arguments_->offset, parse_size,
+                      "Disk offset of the sector, in bytes")
+        ->required();
   }
 
   void add_cycle_options(CLI::App& command) {

@@ -56,6 +56,19 @@ Task<Result<uint64_t>> DiskControlClient::release_writes() {
   co_return ByteReader(payload.get_span()).read<Le64>().value();
 }
 
+Task<Result<>> DiskControlClient::add_unreadable_sector(uint64_t offset) {
+  return inject_fault({.opcode = DiskOpcode::kAddUnreadableSector, .argument = offset}, {});
+}
+
+Task<Result<>> DiskControlClient::drop_writes(uint64_t offset, uint64_t write_count) {
+  return inject_fault({.opcode = DiskOpcode::kDropWrites, .argument = offset, .size = write_count},
+                      {});
+}
+
+Task<Result<>> DiskControlClient::clear_sector_faults() {
+  return inject_fault({.opcode = DiskOpcode::kClearSectorFaults}, {});
+}
+
 Task<Result<>> DiskControlClient::grow_disk(uint64_t size) {
   return inject_fault({.opcode = DiskOpcode::kGrow, .argument = size}, {});
 }

@@ -35,6 +35,13 @@ class DiskControlClient {
                             std::string label);
   // Executes the held writes, even those of fenced initiators, and returns their number.
   Task<Result<uint64_t>> release_writes();
+  // Fails each read of the sector at `offset` with kErrorMedium, until it is written.
+  Task<Result<>> add_unreadable_sector(uint64_t offset);
+  // Acknowledges the next `write_count` writes that include `offset`, and does not execute them.
+  // Replaces an earlier request.
+  Task<Result<>> drop_writes(uint64_t offset, uint64_t write_count);
+  // Ends the two faults above.
+  Task<Result<>> clear_sector_faults();
   // Makes the disk `size` bytes large, and closes every connection, so that its client learns that.
   Task<Result<>> grow_disk(uint64_t size);
   Task<Result<DiskStatistics>> get_statistics();

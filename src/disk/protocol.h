@@ -53,6 +53,9 @@ enum class DiskOpcode : uint8_t {
   kHoldWriteAndLoseDisk = 40,
   kReleaseWrites = 41,
   kSetPathLatency = 42,
+  kAddUnreadableSector = 43,
+  kDropWrites = 44,
+  kClearSectorFaults = 45,
 };
 
 // What an initiator experiences when the target starts to hold its writes.

@@ -1,5 +1,6 @@
 #include "wal/metadata_device.h"
 
+#include "disk/medium_error.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -12,7 +13,7 @@ Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset
     const uint64_t start = offset + sectors.size() * sector_size;
     const size_t size =
         std::min((count - sectors.size()) * sector_size, BlockDevice::kMaxTransferSize);
-    const Buffer buffer = CO_TRY(co_await disk_.read(start, size));
+    const Buffer buffer = CO_TRY(classify_medium_error(co_await disk_.read(start, size)));
     for (size_t position = 0; position < size; position += sector_size) {
       Metadata sector =
           CO_TRY(decode(buffer.get_span().subspan(position, sector_size), start + position));
@@ -23,7 +24,8 @@ Task<Result<std::vector<Metadata>>> MetadataDevice::read_sectors(uint64_t offset
 }
 
 Task<Result<Metadata>> MetadataDevice::read_sector(uint64_t offset) const {
-  const Buffer buffer = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+  const Buffer buffer =
+      CO_TRY(classify_medium_error(co_await disk_.read(offset, superblock_.sector_size)));
   co_return decode(buffer.get_span(), offset);
 }
 
@@ -47,7 +49,8 @@ Task<Result<Metadata>> MetadataDevice::read_intact_sector(uint64_t offset) const
 }
 
 Task<Result<Metadata>> MetadataDevice::read_block(BlockNumber block) const {
-  const Buffer buffer = CO_TRY(co_await disk_.read(block * kBlockSize, kBlockSize));
+  const Buffer buffer =
+      CO_TRY(classify_medium_error(co_await disk_.read(block * kBlockSize, kBlockSize)));
   co_return decode(buffer.get_span(), block * kBlockSize);
 }
 

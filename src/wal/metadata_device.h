@@ -8,6 +8,7 @@
 
 namespace rollfs {
 
+// A read of metadata that is damaged or has a medium error fails with kErrorCorrupt.
 class MetadataDevice {
  public:
   MetadataDevice(BlockDevice& disk, const Superblock& superblock)

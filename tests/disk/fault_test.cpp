@@ -76,6 +76,27 @@ TEST_F(DiskFaultTest, HeldWriteSurvivesThePreemptionOfItsInitiator) {
   EXPECT_THAT(read_sector_values(disk, 0, 1), testing::ElementsAre(1));
 }
 
+TEST_F(DiskFaultTest, SectorIsUnreadableUntilItIsWritten) {
+  constexpr size_t kSize = kTestSectorSize;
+  EXPECT_EQ(get_error_code(run_on_second(control.add_unreadable_sector(1))), EINVAL);
+  ASSERT_OK(run_on_second(control.add_unreadable_sector(kSize)));
+  EXPECT_OK(run_on_first(first->read(0, kSize)));
+  EXPECT_EQ(get_error_code(run_on_first(first->read(0, 2 * kSize))), kErrorMedium);
+  ASSERT_OK(run_on_first(write_filled(*first, kSize, kSize, 1)));
+  EXPECT_OK(run_on_first(first->read(0, 2 * kSize)));
+}
+
+TEST_F(DiskFaultTest, DroppedWriteIsAcknowledged) {
+  constexpr size_t kSize = kTestSectorSize;
+  ASSERT_OK(run_on_first(write_filled(*first, 0, 2 * kSize, 1)));
+  ASSERT_OK(run_on_second(control.drop_writes(kSize, 1)));
+  ASSERT_OK(run_on_first(write_filled(*first, 0, kSize, 2)));
+  ASSERT_OK(run_on_first(write_filled(*first, 0, 2 * kSize, 3)));
+  EXPECT_THAT(read_sector_values(disk, 0, 2), testing::ElementsAre(2, 1));
+  ASSERT_OK(run_on_first(write_filled(*first, 0, 2 * kSize, 4)));
+  EXPECT_THAT(read_sector_values(disk, 0, 2), testing::ElementsAre(4, 4));
+}
+
 TEST_F(DiskFaultTest, PauseOfAllInitiatorsEndsByItself) {
   ASSERT_OK(run_on_second(control.pause_commands(20s)));
   const Duration latency = measure_read();

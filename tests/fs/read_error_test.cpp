@@ -56,5 +56,20 @@ TEST_P(ReadErrorTest, BlocksStayUsableIfTheirGroupIsUnreadable) {
   EXPECT_GT(require_value(get_node(1).get_attributes(filler_)).size, size - kMiB);
 }
 
+TEST_P(ReadErrorTest, FileWithAnUnreadableInodeCanBeUnlinked) {
+  create_file();
+  ASSERT_OK(get_node(0).write_file("/unreadable", "data"));
+  const InodeId id = require_value(get_node(0).open_file("/unreadable"));
+  get_node(0).close_file(id);
+  ASSERT_OK(cluster_->stop_all_nodes());
+  ASSERT_OK(cluster_->start_all_nodes());
+  cluster_->get_disk().get_sector_faults().add_unreadable_sector(
+      cluster_->get_superblock().get_record_offset(id.number));
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/unreadable")), kErrorCorrupt);
+  EXPECT_OK(get_node(1).unlink_file("/unreadable"));
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/unreadable")), ENOENT);
+  expects_clean_volume_ = false;  // Its blocks leak.
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -99,6 +99,8 @@ void SimulatedDisk::hold_write(const std::string& label, WriteHold hold) {
 
 size_t SimulatedDisk::release_writes() { return state_->target->release_writes().value(); }
 
+SectorFaults& SimulatedDisk::get_sector_faults() { return state_->target->get_sector_faults(); }
+
 void SimulatedDisk::grow_disk(uint64_t size) { CHECK(state_->target->grow_image(size)); }
 
 void SimulatedDisk::set_latency(Duration latency, Duration jitter) {

@@ -10,6 +10,7 @@
 #include "disk/open_device.h"
 #include "sim/simulator.h"
 #include "tools/disk_server/held_writes.h"
+#include "tools/disk_server/sector_faults.h"
 
 namespace rollfs {
 
@@ -44,6 +45,8 @@ class SimulatedDisk {
   void inject_power_loss();
   void hold_write(const std::string& label, WriteHold hold);
   size_t release_writes();
+  // Unreadable sectors and dropped writes. Their offsets do not follow redirections.
+  [[nodiscard]] SectorFaults& get_sector_faults();
   void grow_disk(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 

@@ -1,6 +1,7 @@
 #include "fs/inode/block_reader.h"
 
 #include "base/log.h"
+#include "disk/medium_error.h"
 
 namespace rollfs {
 namespace {
@@ -8,9 +9,11 @@ namespace {
 // `verify_content` takes a ByteSpan and returns a Result<>.
 Task<Result<Buffer>> read_and_verify(BlockDevice& disk, BlockNumber first_block, uint64_t count,
                                      auto verify_content) {
-  Buffer content = CO_TRY(co_await disk.read(first_block * kBlockSize, count * kBlockSize));
+  Buffer content = CO_TRY(
+      classify_medium_error(co_await disk.read(first_block * kBlockSize, count * kBlockSize)));
   if (const Result<> result = verify_content(content.get_span()); !result) {
-    content = CO_TRY(co_await disk.read(first_block * kBlockSize, count * kBlockSize));
+    content = CO_TRY(
+        classify_medium_error(co_await disk.read(first_block * kBlockSize, count * kBlockSize)));
     CO_TRY(verify_content(content.get_span()));
     log_warning("only a second read was correct; check the path to the disk: {}",
                 result.error().to_string());

@@ -6,7 +6,7 @@
 
 namespace rollfs {
 
-// Each fails with kErrorCorrupt if a second read does not match either.
+// Each fails with kErrorCorrupt after a medium error, or if a second read does not match either.
 
 // `extent` is written, and is at most BlockDevice::kMaxTransferSize long.
 Task<Result<Buffer>> read_extent_blocks(const Volume& volume, Extent extent);

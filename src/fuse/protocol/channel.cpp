@@ -10,6 +10,7 @@
 #include "base/copy_bytes.h"
 #include "base/log.h"
 #include "base/work_counters.h"
+#include "disk/block_device.h"
 
 namespace rollfs {
 namespace {
@@ -72,8 +73,12 @@ void FuseChannel::send_reply(uint64_t request_id, ByteSpan body, const BufferLis
   }
 }
 
+int translate_damage_code(int error_code) {
+  return error_code == kErrorCorrupt || error_code == kErrorMedium ? EIO : error_code;
+}
+
 void FuseChannel::send_error(uint64_t request_id, int error_code) const {
-  send_message({.error = -error_code, .unique = request_id}, {});
+  send_message({.error = -translate_damage_code(error_code), .unique = request_id}, {});
 }
 
 bool FuseChannel::invalidate_attributes(KernelInodeId inode) const {

@@ -100,4 +100,7 @@ class FuseChannel {
   const NodeIdArray* node_ids_;
 };
 
+// Applications know no errno for damage other than EIO. Returns any other `error_code` unchanged.
+int translate_damage_code(int error_code);
+
 }  // namespace rollfs

@@ -306,11 +306,9 @@ void KernelSession::send_error(const Request& request, int error_code) {
   pages_.end_request(request);
   open_files_.record_reply(request, nullptr, /*reply_inode=*/0);
   // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
-  // Applications know no errno for damage other than EIO.
   // Any other error would tell the caller that its change has not happened.
-  const bool is_io_error =
-      is_applied(get_receipt(request)) || error_code == ENOSYS || error_code == kErrorCorrupt;
-  const int reported_code = is_io_error ? EIO : error_code;
+  const bool is_io_error = is_applied(get_receipt(request)) || error_code == ENOSYS;
+  const int reported_code = is_io_error ? EIO : translate_damage_code(error_code);
   statistics_.record_error(reported_code);
   if (reported_code == EIO) {
     failed_appends_.record_io_error(request);

@@ -41,9 +41,6 @@ Task<Result<Buffer>> RedirectingDevice::read(uint64_t offset, size_t size) {
   Result<Buffer> data =
       co_await (is_redirected(access.range) ? read_parts(access.range) : disk_.read(offset, size));
   transferred_size_ += size;
-  if (!data && data.error().code == kErrorMedium) {
-    data.error().code = EIO;
-  }
   co_return data;
 }
 

@@ -9,8 +9,7 @@
 
 namespace rollfs {
 
-// A command for a moving range waits until a later set_redirections() has ended the move. A medium
-// error is EIO.
+// A command for a moving range waits until a later set_redirections() has ended the move.
 class RedirectingDevice final : public ForwardingDevice {
  public:
   // Returns once a late copy of a write to the range is harmless. The write completes only then.

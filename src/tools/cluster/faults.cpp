@@ -50,7 +50,9 @@ Task<Result<>> end_disk_faults(DiskControlClient& client, const ClusterDirectory
       co_return result;
     }
   }
-  co_return {};
+  // The stand-in of release 1.3.0 lacks these faults.
+  const Result<> result = co_await client.clear_sector_faults();
+  co_return result || result.error().code == EOPNOTSUPP ? Result<>() : result;
 }
 
 Task<Result<Superblock>> read_superblock_at(Environment environment, std::string url) {
@@ -187,6 +189,17 @@ Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailur
 
 Result<uint64_t> release_writes(const ClusterDirectory& cluster) {
   return send_disk_request<uint64_t>(cluster, std::mem_fn(&DiskControlClient::release_writes));
+}
+
+Result<> add_unreadable_sector(const ClusterDirectory& cluster, uint64_t offset) {
+  return send_disk_request(cluster, [offset](DiskControlClient& client) {
+    return client.add_unreadable_sector(offset);
+  });
+}
+
+Result<> drop_writes(const ClusterDirectory& cluster, uint64_t offset, uint64_t write_count) {
+  return send_disk_request(
+      cluster, [&](DiskControlClient& client) { return client.drop_writes(offset, write_count); });
 }
 
 Result<bool> tolerates_late_writes(const ClusterDirectory& cluster) {

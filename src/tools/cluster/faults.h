@@ -36,6 +36,9 @@ Result<> hold_write(const ClusterDirectory& cluster, NodeIndex index, PathFailur
                     uint64_t skip_count);
 // Executes the held writes, and returns their number.
 Result<uint64_t> release_writes(const ClusterDirectory& cluster);
+// See DiskControlClient.
+Result<> add_unreadable_sector(const ClusterDirectory& cluster, uint64_t offset);
+Result<> drop_writes(const ClusterDirectory& cluster, uint64_t offset, uint64_t write_count);
 // True if the volume has the disk format that makes held writes harmless.
 Result<bool> tolerates_late_writes(const ClusterDirectory& cluster);
 // Enlarges the disk, but not the volume on it.

@@ -83,6 +83,13 @@ Result<> DiskService::inject_fault(const DiskRequest& request) {
       return target_.hold_write(label, make_write_hold(PathFailure::kFailover, request.header));
     case DiskOpcode::kHoldWriteAndLoseDisk:
       return target_.hold_write(label, make_write_hold(PathFailure::kDiskLoss, request.header));
+    case DiskOpcode::kAddUnreadableSector:
+      return target_.add_unreadable_sector(argument);
+    case DiskOpcode::kDropWrites:
+      return target_.drop_writes(argument, request.header.size);
+    case DiskOpcode::kClearSectorFaults:
+      target_.get_sector_faults().clear_faults();
+      return {};
     default:
       return make_error(EOPNOTSUPP, "opcode {} is not a control command",
                         static_cast<int>(request.header.opcode));

@@ -59,6 +59,15 @@ Result<> validate_duration(std::string_view name, Duration duration, Duration ma
   return {};
 }
 
+Result<> validate_sector_offset(uint64_t offset, const DiskDescription& disk) {
+  if (offset % disk.sector_size != 0 || offset >= disk.size) {
+    return make_error(EINVAL,
+                      "offset {} must be a multiple of the sector size {} below the disk size {}",
+                      offset, disk.sector_size.value(), disk.size.value());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<DiskTarget>> DiskTarget::create(Image& image, Random& random) {
@@ -222,6 +231,24 @@ Result<size_t> DiskTarget::release_writes() {
   return writes.size();
 }
 
+Result<> DiskTarget::add_unreadable_sector(uint64_t offset) {
+  TRY(validate_sector_offset(offset, get_description()));
+  sector_faults_.add_unreadable_sector(offset);
+  return {};
+}
+
+Result<> DiskTarget::drop_writes(uint64_t offset, uint64_t write_count) {
+  TRY(validate_sector_offset(offset, get_description()));
+  sector_faults_.set_dropped_writes(
+      [offset, write_count](uint64_t write_offset, ByteSpan data) mutable {
+        const bool is_dropped =
+            write_count > 0 && offset >= write_offset && offset - write_offset < data.size();
+        write_count -= is_dropped ? 1 : 0;
+        return is_dropped;
+      });
+  return {};
+}
+
 Result<> DiskTarget::set_error_rate(const std::string& label, uint64_t scaled_error_rate) {
   if (scaled_error_rate > kErrorRateScale) {
     return make_error(EINVAL, "error rate {}/{} exceeds 1", scaled_error_rate, kErrorRateScale);
@@ -339,6 +366,10 @@ Result<Buffer> DiskTarget::execute_data_command(const CommandQueue& queue,
   }
 
   if (header.opcode == DiskOpcode::kRead) {
+    if (const std::optional<uint64_t> offset = sector_faults_.find_unreadable_sector(range)) {
+      increase_counter(statistics_.injected_error_count);
+      return make_error(kErrorMedium, "injected medium error at offset {}", *offset);
+    }
     increase_counter(statistics_.read_count);
     increase_counter(statistics_.read_bytes, range.size);
     return cache_.read(range);
@@ -349,6 +380,9 @@ Result<Buffer> DiskTarget::execute_data_command(const CommandQueue& queue,
   } else if (header.opcode == DiskOpcode::kDiscard) {
     increase_counter(statistics_.discard_count);
     TRY(image_.discard(range));
+  } else if (!sector_faults_.admit_write(range.offset, data.get_span())) {
+    count_probe("disk.write_dropped");
+    increase_counter(statistics_.injected_error_count);
   } else {
     increase_counter(statistics_.write_count);
     increase_counter(statistics_.written_bytes, range.size);

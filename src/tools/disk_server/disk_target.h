@@ -10,6 +10,7 @@
 #include "tools/disk_server/fault_table.h"
 #include "tools/disk_server/held_writes.h"
 #include "tools/disk_server/reservation_table.h"
+#include "tools/disk_server/sector_faults.h"
 #include "tools/disk_server/volatile_cache.h"
 #include "tools/disk_server/writer_priority_mutex.h"
 
@@ -83,6 +84,9 @@ class DiskTarget {
   Result<> inject_power_loss(Random& random);
   Result<> hold_write(const std::string& label, WriteHold hold);
   Result<size_t> release_writes();
+  Result<> add_unreadable_sector(uint64_t offset);
+  Result<> drop_writes(uint64_t offset, uint64_t write_count);
+  [[nodiscard]] SectorFaults& get_sector_faults() { return sector_faults_; }
   Result<> grow_image(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
 
@@ -115,6 +119,7 @@ class DiskTarget {
   ReservationTable reservations_;
   std::map<InitiatorId, InitiatorQueues> queues_;
   FaultTable faults_;
+  SectorFaults sector_faults_;
   HeldWrites held_writes_;
   std::atomic<bool> has_holds_ = false;  // Writes then execute under the exclusive lock.
   Duration latency_{};

@@ -1,4 +1,4 @@
-"""One unreadable sector of a dead node's log does not stop its replay, since the log has two copies.
+"""One unreadable sector of a dead node's log does not stop its replay: the log has two copies.
 
 A proxy fails each read of one unused sector of the first ring of node 0 with the error code into
 which the backend for block devices translates a medium error. Node 0 writes and fsyncs a file, and
