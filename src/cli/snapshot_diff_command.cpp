@@ -46,8 +46,10 @@ Result<> check_epochs(const Json& response, const DiffQuery& query) {
 
 Result<DiffQuery> request_query(const DiffArguments& arguments) {
   Json response = TRY(request_records(arguments, 0));
-  DiffQuery query{response.at("old_epoch"), response.at("new_epoch"), std::nullopt,
-                  /*plans_backup=*/arguments.format != "text"};
+  DiffQuery query{response.at("old_epoch"), response.at("new_epoch"), std::nullopt};
+  if (arguments.format != "text") {
+    query.backup_tool = arguments.format == "rsync" ? BackupTool::kRsync : BackupTool::kRestic;
+  }
   std::vector<RecordNumber> records;
   while (!response.at("records").is_null()) {
     std::ranges::copy(response.at("records").get<std::vector<RecordNumber>>(),
@@ -100,7 +102,9 @@ std::string format_path_list(const BackupPlan& plan, std::string_view format) {
     }
   } else if (format == "obsolete") {
     paths.insert(plan.leaf_paths.begin(), plan.leaf_paths.end());
-    paths.insert(plan.replaced_files.begin(), plan.replaced_files.end());
+    paths.insert(plan.replaced_paths.begin(), plan.replaced_paths.end());
+  }
+  if (format != "rsync") {  // restic refuses to back up an empty top directory.
     paths.erase(".");
   }
   std::string text;
@@ -127,10 +131,15 @@ Result<> run_diff(const DiffArguments& arguments) {
   const Json response = TRY(request_records(arguments, UINT64_MAX));
   TRY(check_epochs(response, query));
   TRY(result);
+  if (diff.inconsistency) {
+    fmt::print(stderr,
+               "compared all files, since the list of changes since '{}' is inconsistent: {}\n",
+               arguments.old_name, diff.inconsistency->to_string());
+  }
 
   const auto format_changes = arguments.prints_json ? format_json : format_text;
-  const std::string text = query.plans_backup ? format_path_list(diff.backup, arguments.format)
-                                              : format_changes(diff.changes);
+  const std::string text = query.backup_tool ? format_path_list(diff.backup, arguments.format)
+                                             : format_changes(diff.changes);
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
     return make_system_error("cannot write to standard output");
   }

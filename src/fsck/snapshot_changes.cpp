@@ -29,6 +29,8 @@ class ChangeFinder {
     }
     CO_TRY(co_await run_for_each(loop_, records_,
                                  std::bind_front(&ChangeFinder::compare_record, this)));
+    CO_TRY(co_await run_for_each(loop_, bucket_owners_,
+                                 std::bind_front(&ChangeFinder::check_bucket_owner, this)));
     std::erase_if(directories_, [this](RecordNumber number) { return unlinked_.contains(number); });
     CO_TRY(co_await run_for_each(loop_, directories_,
                                  std::bind_front(&ChangeFinder::compare_directory, this)));
@@ -57,9 +59,18 @@ class ChangeFinder {
       const DirectoryIndexFields index = CO_TRY(decode_directory_index(before, superblock_)).fields;
       (index.is_removed ? unlinked_ : directories_).insert(index.directory);
     } else if (before.type == MetadataType::kDirectoryBucket) {
-      directories_.insert(CO_TRY(decode_bucket(before, superblock_)).directory);
+      bucket_owners_.insert(CO_TRY(decode_bucket(before, superblock_)).directory);
     } else {
       directories_.insert(CO_TRY(decode_directory_times(before)).directory);
+    }
+    co_return {};
+  }
+
+  // Release 1.3.0 gave some new buckets epoch 0, so they appear in snapshots from before their
+  // directory.
+  Task<Result<>> check_bucket_owner(RecordNumber number) {
+    if (CO_TRY(co_await old_tree_.has_directory(number))) {
+      directories_.insert(number);
     }
     co_return {};
   }
@@ -137,6 +148,7 @@ class ChangeFinder {
   const SnapshotTree& new_tree_;
   bool compares_all_ = false;
   std::set<RecordNumber> records_;
+  std::set<RecordNumber> bucket_owners_;
   std::set<RecordNumber> directories_;  // Those with a changed index, bucket or times record.
   std::set<RecordNumber> unlinked_;     // The changed inodes that one of the snapshots lacks.
   SnapshotChanges changes_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fsck/snapshot_changes.h"
+#include "fsck/stale_attributes.h"
 #include "membership/quarantine/redirecting_device.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
@@ -11,6 +12,7 @@ namespace rollfs {
 namespace {
 
 using PathTypes = std::map<std::string, uint32_t>;
+using InodeTypes = std::map<RecordNumber, uint32_t>;
 
 std::string get_parent_path(const std::string& path) {
   const size_t separator = path.rfind('/');
@@ -69,9 +71,26 @@ class PathResolver {
   }
 
   // Follows list_changes().
-  Task<Result<BackupPlan>> plan_backup() {
+  Task<Result<BackupPlan>> plan_backup(BackupTool tool) {
+    while (true) {
+      CO_TRY(co_await plan_copies(tool));
+      if (tool == BackupTool::kRsync) {
+        co_return std::move(plan_);
+      }
+      const size_t old_count = recreated_directories_.size();
+      recreated_directories_.merge(CO_TRY(
+          co_await find_stale_directories(loop_, old_tree_, new_tree_, list_restored_inodes())));
+      if (recreated_directories_.size() == old_count) {
+        co_return std::move(plan_);
+      }
+    }
+  }
+
+ private:
+  Task<Result<>> plan_copies(BackupTool tool) {
+    plan_ = {};
     const PathTypes old_paths = CO_TRY(co_await list_old_paths());
-    const auto inodes = CO_TRY(co_await list_copied_inodes());
+    const auto inodes = CO_TRY(co_await list_copied_inodes(tool));
     std::map<std::string, RecordNumber>
         childless_directories;  // Those without a copied path below.
     for (const auto& [number, file_type] : inodes) {
@@ -84,10 +103,13 @@ class PathResolver {
         }
       }
     }
+    for (const RecordNumber number : recreated_directories_) {
+      plan_.replaced_paths.insert(new_tree_.list_paths(number).front());
+    }
     for (const auto& [path, file_type] : old_paths) {
       const std::string parent = get_parent_path(path);
-      if (!S_ISDIR(file_type) && is_copied_directory(path)) {
-        plan_.replaced_files.insert(path);
+      if (is_copied_directory(path)) {
+        plan_.replaced_paths.insert(path);
       } else if (!plan_.copied_paths.contains(path) &&
                  (!old_paths.contains(parent) || is_copied_directory(parent))) {
         plan_.removed_paths.insert(path);
@@ -108,10 +130,19 @@ class PathResolver {
       std::ranges::move(new_tree_.list_paths(leaf),
                         std::inserter(plan_.leaf_paths, plan_.leaf_paths.end()));
     }
-    co_return std::move(plan_);
+    created_inodes_.merge(leaves);
+    co_return {};
   }
 
- private:
+  [[nodiscard]] RestoredInodes list_restored_inodes() const {
+    RestoredInodes inodes{.created = created_inodes_};
+    for (const auto& [number, file_type] : changes_.modified_inodes) {
+      const bool is_kept = S_ISDIR(file_type) && !created_inodes_.contains(number);
+      (is_kept ? inodes.updated_directories : inodes.created).insert(number);
+    }
+    return inodes;
+  }
+
   [[nodiscard]] bool is_copied_directory(const std::string& path) const {
     const auto copied = plan_.copied_paths.find(path);
     return copied != plan_.copied_paths.end() && S_ISDIR(copied->second);
@@ -133,22 +164,46 @@ class PathResolver {
   }
 
   // Finds all their names, since a backup tool restores only the hard links within its list.
-  Task<Result<std::map<RecordNumber, uint32_t>>> list_copied_inodes() {
-    std::map<RecordNumber, uint32_t> inodes = changes_.modified_inodes;
+  Task<Result<InodeTypes>> list_copied_inodes(BackupTool tool) {
+    InodeTypes inodes;
     for (const auto& [name, entry] : changes_.added_entries) {
       inodes[entry.inode.number] = entry.file_type;
     }
+    for (const RecordNumber number : recreated_directories_) {
+      inodes[number] = S_IFDIR;
+    }
+    std::set<RecordNumber> unnamed_inodes = moved_files_;
+    const auto add_entry = [&](RecordNumber directory, const BucketEntry& entry) {
+      new_tree_.add_name(directory, entry);
+      inodes[entry.inode.number] = entry.file_type;
+      unnamed_inodes.insert(entry.inode.number);
+    };
+    std::set<RecordNumber> trees = recreated_directories_;
+    trees.insert(moved_directories_.begin(), moved_directories_.end());
     CO_TRY(co_await new_tree_.walk_directories(
-        moved_directories_, [&](RecordNumber directory, const BucketEntry& entry) {
-          new_tree_.add_name(directory, entry);
-          inodes[entry.inode.number] = entry.file_type;
-          moved_files_.insert(entry.inode.number);
+        std::move(trees), [&](RecordNumber directory, const BucketEntry& entry) {
+          add_entry(directory, entry);
           return true;
         }));
-    CO_TRY(co_await new_tree_.find_names(std::move(moved_files_)));
-    if (!inodes.empty()) {
-      inodes[kRootInode.number] = S_IFDIR;  // The copy of any of its entries changes its times.
+    created_inodes_.clear();
+    for (const auto& [number, file_type] : inodes) {
+      created_inodes_.insert(number);
     }
+    inodes.insert(changes_.modified_inodes.begin(), changes_.modified_inodes.end());
+    if (inodes.empty()) {
+      co_return inodes;
+    }
+    inodes[kRootInode.number] = S_IFDIR;  // The copy of any of its entries changes its times.
+    if (tool == BackupTool::kRsync) {     // It takes "." for all entries of the root.
+      CO_TRY(co_await new_tree_.walk_directories(
+          {kRootInode.number}, [&](RecordNumber directory, const BucketEntry& entry) {
+            if (!S_ISDIR(entry.file_type)) {
+              add_entry(directory, entry);
+            }
+            return false;
+          }));
+    }
+    CO_TRY(co_await new_tree_.find_names(std::move(unnamed_inodes)));
     co_return inodes;
   }
 
@@ -184,8 +239,25 @@ class PathResolver {
   SnapshotChanges changes_;
   std::set<RecordNumber> moved_directories_;
   std::set<RecordNumber> moved_files_;
+  std::set<RecordNumber>
+      recreated_directories_;              // Unmoved, but with stale attributes in a restore.
+  std::set<RecordNumber> created_inodes_;  // By a restore of `plan_`, except the modified files.
   BackupPlan plan_;
 };
+
+Task<Result<SnapshotDiff>> compare_trees(const CheckContext& context, DiffQuery query) {
+  SnapshotTree old_tree(context, query.old_snapshot);
+  SnapshotTree new_tree(context, query.new_snapshot);
+  SnapshotChanges changes = CO_TRY(co_await find_changes(
+      context.loop, context.superblock, old_tree, new_tree, std::move(query.changed_records)));
+  PathResolver resolver(context.loop, old_tree, new_tree, std::move(changes));
+  SnapshotDiff diff;
+  diff.changes = CO_TRY(co_await resolver.list_changes());
+  if (query.backup_tool) {
+    diff.backup = CO_TRY(co_await resolver.plan_backup(*query.backup_tool));
+  }
+  co_return diff;
+}
 
 }  // namespace
 
@@ -194,16 +266,16 @@ Task<Result<SnapshotDiff>> compare_snapshots(EventLoop& loop, BlockDevice& disk,
   const View view = CO_TRY(co_await read_current_view(disk, superblock));
   RedirectingDevice volume_disk(loop, disk, view.quarantine);
   const CheckContext context(loop, volume_disk, superblock, {});
-  SnapshotTree old_tree(context, query.old_snapshot);
-  SnapshotTree new_tree(context, query.new_snapshot);
-  SnapshotChanges changes = CO_TRY(co_await find_changes(loop, superblock, old_tree, new_tree,
-                                                         std::move(query.changed_records)));
-  PathResolver resolver(loop, old_tree, new_tree, std::move(changes));
-  SnapshotDiff diff;
-  diff.changes = CO_TRY(co_await resolver.list_changes());
-  if (query.plans_backup) {
-    diff.backup = CO_TRY(co_await resolver.plan_backup());
+  Result<SnapshotDiff> result = co_await compare_trees(context, query);
+  if (result || !query.changed_records ||
+      (result.error().code != ESTALE && result.error().code != kErrorCorrupt &&
+       result.error().code != kErrorMedium)) {
+    co_return result;
   }
+  // A listed record can be unreadable or absent although neither tree needs it.
+  query.changed_records.reset();
+  SnapshotDiff diff = CO_TRY(co_await compare_trees(context, std::move(query)));
+  diff.inconsistency = result.error();
   co_return diff;
 }
 

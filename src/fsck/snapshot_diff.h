@@ -11,12 +11,14 @@
 
 namespace rollfs {
 
+enum class BackupTool : uint8_t { kRsync, kRestic };
+
 struct DiffQuery {
   Epoch old_snapshot = 0;
   Epoch new_snapshot = 0;  // Not below `old_snapshot`.
   // From DeadLists::list_changed_records(). Without it, all records are compared.
   std::optional<std::vector<RecordNumber>> changed_records;
-  bool plans_backup = false;  // Also walks the renamed directories.
+  std::optional<BackupTool> backup_tool;  // Also walks the renamed directories.
 };
 
 enum class ChangeKind : uint8_t { kRemoved, kRenamed, kAdded, kModified };
@@ -37,7 +39,8 @@ struct BackupPlan {
   std::set<std::string> removed_paths;
   // With their file types. Has every link of each file, and a directory without its entries.
   std::map<std::string, uint32_t> copied_paths;
-  std::set<std::string> replaced_files;  // The copied directories whose path was that of a file.
+  // The copied directories whose old path must be removed first. Their whole trees are copied.
+  std::set<std::string> replaced_paths;
   // Files and empty directories. With their ancestors, they include `copied_paths`.
   std::set<std::string> leaf_paths;
 };
@@ -45,6 +48,7 @@ struct BackupPlan {
 struct SnapshotDiff {
   std::vector<PathChange> changes;  // Sorted.
   BackupPlan backup;
+  std::optional<Error> inconsistency;  // Why all records were compared despite `changed_records`.
 };
 
 // The result is valid if both snapshots still exist afterward.

@@ -4,6 +4,7 @@
 
 #include "fsck/bucket_reader.h"
 #include "fsck/extent_walk.h"
+#include "fsck/xattr_check.h"
 #include "wal/record_chain.h"
 
 namespace rollfs {
@@ -15,16 +16,46 @@ constexpr Duration kChainRetryInterval = 20ms;
 
 }  // namespace
 
-Task<Result<Metadata>> SnapshotTree::read_record(RecordNumber number) const {
-  const TimePoint deadline = context_.loop.get_time() + kChainTimeout;
+Task<Result<std::optional<Metadata>>> SnapshotTree::find_record(RecordNumber number,
+                                                                Duration timeout) const {
+  const TimePoint deadline = context_.loop.get_time() + timeout;
   while (true) {
-    Result<Metadata> content = co_await read_record_at(
+    Result<std::optional<Metadata>> content = co_await find_record_at(
         number, snapshot_, std::bind_front(&VolumeReader::read_record, &context_.reader));
     if (content || content.error().code != ESTALE || context_.loop.get_time() >= deadline) {
       co_return content;
     }
     co_await sleep_for(context_.loop, kChainRetryInterval);
   }
+}
+
+Task<Result<Metadata>> SnapshotTree::read_record(RecordNumber number) const {
+  std::optional<Metadata> content = CO_TRY(co_await find_record(number, kChainTimeout));
+  if (!content) {
+    co_return make_error(ESTALE, "snapshot {} lacks record {}", snapshot_, number);
+  }
+  co_return std::move(*content);
+}
+
+Task<Result<Xattrs>> SnapshotTree::read_xattrs(RecordNumber number) const {
+  const InodeFields fields = CO_TRY(co_await read_inode(number));
+  if (fields.xattr_block == 0) {
+    co_return Xattrs();
+  }
+  co_return co_await read_xattr_block(context_, {fields.xattr_block, fields.xattr_checksum});
+}
+
+bool SnapshotTree::is_linked_directory(const std::optional<Metadata>& content) const {
+  const Result<InodeRecord> inode = decode_inode(content.value_or(Metadata()), context_.superblock);
+  return inode && S_ISDIR(inode->fields.mode) && inode->fields.link_count > 0;
+}
+
+Task<Result<bool>> SnapshotTree::has_directory(RecordNumber number) const {
+  const std::optional<Metadata> content = CO_TRY(co_await find_record(number, kChainTimeout));
+  if (content && content->type == MetadataType::kInode) {
+    CO_TRY(decode_inode(*content, context_.superblock));  // A damaged inode may be a directory.
+  }
+  co_return is_linked_directory(content);
 }
 
 Task<Result<InodeFields>> SnapshotTree::read_inode(RecordNumber number) const {
@@ -98,14 +129,6 @@ Task<Result<>> SnapshotTree::walk_directories(std::set<RecordNumber> directories
   co_return {};
 }
 
-// A last parent is only a hint, so `number` need not be in use.
-Task<bool> SnapshotTree::is_directory(RecordNumber number) const {
-  const Result<Metadata> content = co_await read_record_at(
-      number, snapshot_, std::bind_front(&VolumeReader::read_record, &context_.reader));
-  const Result<InodeRecord> inode = decode_inode(content.value_or(Metadata()), context_.superblock);
-  co_return inode&& S_ISDIR(inode->fields.mode) && inode->fields.link_count > 0;
-}
-
 Task<Result<>> SnapshotTree::plan_search(RecordNumber inode, LinkCounts& incomplete,
                                          std::set<RecordNumber>& parents) {
   const InodeFields fields = CO_TRY(co_await read_inode(inode));
@@ -113,7 +136,11 @@ Task<Result<>> SnapshotTree::plan_search(RecordNumber inode, LinkCounts& incompl
     incomplete[inode] = fields.link_count;
     if (S_ISDIR(fields.mode)) {
       parents.insert(fields.parent.number);
-    } else if (co_await is_directory(fields.last_parent)) {
+      co_return {};
+    }
+    // A last parent is only a hint, so it need not be in use.
+    const Result<std::optional<Metadata>> parent = co_await find_record(fields.last_parent, 0s);
+    if (parent && is_linked_directory(*parent)) {
       parents.insert(fields.last_parent);
     }
   }

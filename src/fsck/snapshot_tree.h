@@ -44,6 +44,9 @@ class SnapshotTree {
   [[nodiscard]] Epoch get_epoch() const { return snapshot_; }
   [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
   [[nodiscard]] Task<Result<InodeFields>> read_inode(RecordNumber number) const;
+  [[nodiscard]] Task<Result<Xattrs>> read_xattrs(RecordNumber number) const;
+  // True for a linked directory. `number` need not be in use.
+  [[nodiscard]] Task<Result<bool>> has_directory(RecordNumber number) const;
   [[nodiscard]] Task<Result<SnapshotDirectory>> read_directory(RecordNumber number) const;
   [[nodiscard]] Task<Result<std::vector<BucketEntry>>> read_entries(
       std::set<RecordNumber> buckets) const;
@@ -58,7 +61,10 @@ class SnapshotTree {
   // Finds all names of `inodes` and of their ancestors. Walks the whole tree only for a file with a
   // link outside its last parent.
   Task<Result<>> find_names(std::set<RecordNumber> inodes);
-  // These two require find_names() of `inode` and of the directory. The root has the path ".".
+  // These three require find_names() of `inode` and of the directory. The root has the path ".".
+  [[nodiscard]] const std::set<SnapshotName>& get_names(RecordNumber inode) const {
+    return names_.at(inode);
+  }
   [[nodiscard]] std::vector<std::string> list_paths(RecordNumber inode) const;
   [[nodiscard]] std::string get_path(SnapshotName name) const;
 
@@ -68,7 +74,9 @@ class SnapshotTree {
   Task<Result<>> append_entries(RecordNumber bucket, std::vector<BucketEntry>& entries) const;
   Task<Result<>> visit_directory(RecordNumber number, const EntryVisitor& visit_entry,
                                  std::set<RecordNumber>& subdirectories) const;
-  [[nodiscard]] Task<bool> is_directory(RecordNumber number) const;
+  [[nodiscard]] Task<Result<std::optional<Metadata>>> find_record(RecordNumber number,
+                                                                  Duration timeout) const;
+  [[nodiscard]] bool is_linked_directory(const std::optional<Metadata>& content) const;
   Task<Result<>> plan_search(RecordNumber inode, LinkCounts& incomplete,
                              std::set<RecordNumber>& parents);
   Task<Result<>> search_names(const std::set<RecordNumber>& inodes);

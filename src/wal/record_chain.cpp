@@ -20,19 +20,36 @@ Task<Result<std::optional<RecordCopy>>> read_next_copy(RecordNumber origin, cons
       history.previous, {get_record_history(*content).epoch, history.epoch}, std::move(*content)};
 }
 
+Failure make_missing_copy_error(RecordNumber number, Epoch snapshot) {
+  return make_error(ESTALE, "record {} has no copy for snapshot {}", number, snapshot);
+}
+
 }  // namespace
 
-Task<Result<Metadata>> read_record_at(RecordNumber number, Epoch snapshot,
-                                      RecordReader read_record) {
+Task<Result<std::optional<Metadata>>> find_record_at(RecordNumber number, Epoch snapshot,
+                                                     RecordReader read_record) {
   Metadata content = CO_TRY(co_await read_record(number));
   while (get_record_history(content).epoch > snapshot) {
+    if (get_record_history(content).previous == 0) {
+      co_return std::nullopt;
+    }
     std::optional<RecordCopy> copy = CO_TRY(co_await read_next_copy(number, content, read_record));
     if (!copy) {
-      co_return make_error(ESTALE, "record {} has no copy for snapshot {}", number, snapshot);
+      co_return make_missing_copy_error(number, snapshot);
     }
     content = std::move(copy->content);
   }
   co_return content;
+}
+
+Task<Result<Metadata>> read_record_at(RecordNumber number, Epoch snapshot,
+                                      RecordReader read_record) {
+  std::optional<Metadata> content =
+      CO_TRY(co_await find_record_at(number, snapshot, std::move(read_record)));
+  if (!content) {
+    co_return make_missing_copy_error(number, snapshot);
+  }
+  co_return std::move(*content);
 }
 
 Task<Result<std::vector<RecordCopy>>> read_record_copies(RecordNumber number, Metadata head,

@@ -17,8 +17,12 @@ struct RecordCopy {
   Metadata content;   // With the type of the origin.
 };
 
-// Returns the content of record `number` in `snapshot`. Fails with ESTALE if the chain ends before
-// that state: the record was not in use then, or a concurrent prune has freed a copy.
+// Returns the content of record `number` in `snapshot`, or nothing if its oldest state is newer.
+// Fails with ESTALE at a link to a freed copy: the record was not in use then, or a concurrent
+// prune has yet to redirect the link.
+Task<Result<std::optional<Metadata>>> find_record_at(RecordNumber number, Epoch snapshot,
+                                                     RecordReader read_record);
+// As find_record_at(), with ESTALE instead of nothing.
 Task<Result<Metadata>> read_record_at(RecordNumber number, Epoch snapshot,
                                       RecordReader read_record);
 

@@ -27,15 +27,21 @@ void remove_subtree(TreeImage& tree, const std::string& path) {
   });
 }
 
-// As rsync does, gives each copied file a new inode, which only the copied links share.
-TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& source) {
+// As rsync does, gives each copied file a new inode, which only the copied links share. As restic
+// does, removes no extended attribute from a directory below the top one.
+TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& source,
+                     BackupTool tool) {
   for (const std::string& path : plan.removed_paths) {
     EXPECT_TRUE(copy.contains(path) && !source.contains(path)) << path;
     remove_subtree(copy, path);
   }
+  for (const std::string& path : plan.replaced_paths) {
+    EXPECT_TRUE(S_ISDIR(plan.copied_paths.at(path))) << path;
+    remove_subtree(copy, path);
+  }
   for (const auto& [path, file_type] : plan.copied_paths) {
-    EXPECT_EQ(plan.replaced_files.contains(path),
-              S_ISDIR(file_type) && copy.contains(path) && !S_ISDIR(copy[path].attributes.mode));
+    EXPECT_FALSE(S_ISDIR(file_type) && copy.contains(path) && !S_ISDIR(copy[path].attributes.mode))
+        << path;
     EXPECT_TRUE(path == "." || std::ranges::any_of(plan.leaf_paths,
                                                    [&](const std::string& leaf) {
                                                      return leaf == path ||
@@ -45,19 +51,28 @@ TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& so
     if (!S_ISDIR(file_type)) {
       remove_subtree(copy, path);
     }
+    Xattrs old_xattrs = std::move(copy[path].xattrs);
     (copy[path] = source.at(path)).attributes.id.number += UINT32_MAX;
+    if (tool == BackupTool::kRestic && path != ".") {
+      copy[path].xattrs.merge(old_xattrs);
+    }
   }
   return copy;
 }
 
 class SnapshotDiffTest : public SnapshotTreeFixture {
  protected:
-  SnapshotDiff run_diff(Epoch old_snapshot, Epoch new_snapshot, bool uses_dead_lists = true) {
-    DiffQuery query{old_snapshot, new_snapshot, std::nullopt, /*plans_backup=*/true};
+  SnapshotDiff run_diff(Epoch old_snapshot, Epoch new_snapshot, bool uses_dead_lists = true,
+                        BackupTool tool = BackupTool::kRsync) {
+    DiffQuery query{old_snapshot, new_snapshot, std::nullopt, tool};
     if (uses_dead_lists) {
       query.changed_records = require_value(get_node(1).run_task(
           get_filesystem(1).get_snapshots().list_changed_records(old_snapshot, new_snapshot)));
     }
+    return run_query(query);
+  }
+
+  SnapshotDiff run_query(const DiffQuery& query) {
     SimulatedProcess& process = cluster_->get_tool_process();
     return require_value(cluster_->get_simulator().run_task(
         process, compare_snapshots(process.get_environment().loop, *open_disk(), query)));
@@ -110,6 +125,18 @@ TEST_F(SnapshotDiffTest, ReadsNoUnchangedDirectory) {
   EXPECT_LT(get_disk().get_statistics().read_count - read_count, 50);
 }
 
+TEST_F(SnapshotDiffTest, ComparesAllRecordsIfAListedOneIsNotInTheOldSnapshot) {
+  start_cluster();
+  const Epoch first = create_snapshot("first");
+  ASSERT_OK(get_node(0).write_file("/added", "new"));
+  const Epoch second = create_snapshot("second");
+  const RecordNumber added = require_value(get_node(0).open_file("/added")).number;
+  const SnapshotDiff diff = run_query({first, second, std::vector{added}});
+  EXPECT_TRUE(diff.inconsistency);
+  EXPECT_EQ(diff.changes, (std::vector<PathChange>{{".", ChangeKind::kModified, S_IFDIR},
+                                                   {"added", ChangeKind::kAdded, S_IFREG}}));
+}
+
 class RandomSnapshotDiffTest : public SnapshotDiffTest,
                                public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSnapshotDiffTest, testing::ValuesIn(list_seeds()));
@@ -126,11 +153,14 @@ TEST_P(RandomSnapshotDiffTest, PlanTurnsTheOldTreeIntoTheNewOne) {
   for (const auto& [old_name, old_tree] : images_) {
     for (auto next = images_.upper_bound(old_name); next != images_.end(); ++next) {
       const auto& [new_name, new_tree] = *next;
-      const SnapshotDiff diff = run_diff(epochs[old_name], epochs[new_name]);
-      EXPECT_TRUE(to_restorable_state(apply_plan(diff.backup, old_tree, new_tree)) ==
-                  to_restorable_state(new_tree))
-          << old_name << " to " << new_name;
-      EXPECT_EQ(diff.changes, run_diff(epochs[old_name], epochs[new_name], false).changes);
+      for (const BackupTool tool : {BackupTool::kRsync, BackupTool::kRestic}) {
+        const SnapshotDiff diff = run_diff(epochs[old_name], epochs[new_name], true, tool);
+        EXPECT_TRUE(to_restorable_state(apply_plan(diff.backup, old_tree, new_tree, tool)) ==
+                    to_restorable_state(new_tree))
+            << old_name << " to " << new_name;
+        EXPECT_FALSE(diff.inconsistency);
+        EXPECT_EQ(diff.changes, run_diff(epochs[old_name], epochs[new_name], false).changes);
+      }
     }
   }
 }

@@ -172,7 +172,8 @@ Task<Result<std::vector<RecordClaim>>> BucketSplitter::write_empty_buckets(Inode
                                                                            size_t count) {
   CO_TRY(co_await space_.reserve(0, SpacePriority::kGrowth));  // Fails if the split would.
   std::vector<RecordClaim> claims = CO_TRY(co_await space_.claim_records(count));
-  const Bytes payload = encode_bucket({.directory = id.number});
+  const Bytes payload =
+      encode_bucket({.directory = id.number, .history = {volume_.snapshots.current_epoch}});
   std::vector<uint64_t> offsets;
   for (const RecordClaim& claim : claims) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
