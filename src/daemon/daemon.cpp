@@ -165,6 +165,7 @@ Result<> Daemon::create_control_server(FileDescriptor listener) {
   handle_status = std::bind_front(&Daemon::report_status, this, handle_status);
   inspection_->add_commands(commands);
   for (auto& [name, handler] : commands) {
+    handler = std::bind_front(&Freezer::run_command, &*freezer_, handler);
     handler = std::bind_front(run_command_on_device, device_number_, handler);
   }
   control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));

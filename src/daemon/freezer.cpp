@@ -1,6 +1,11 @@
 #include "daemon/freezer.h"
 
+#include <poll.h>
+
 #include "base/log.h"
+#include "base/scope_exit.h"
+#include "daemon/changing_commands.h"
+#include "fs/snapshot/snapshot_service.h"
 #include "node/control/control_protocol.h"
 #include "node/control/inspection_protocol.h"
 #include "node/incarnation.h"
@@ -21,6 +26,11 @@ std::string get_job(const Json& query) {
   return get_control_argument<std::string>(query, "job").value_or("");
 }
 
+bool has_disconnected(int socket) {
+  pollfd descriptor{.fd = socket};
+  return ::poll(&descriptor, 1, 0) > 0;
+}
+
 }  // namespace
 
 Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionService& inspection,
@@ -38,7 +48,29 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   update_policy();
 }
 
+Task<Result<Json>> Freezer::run_command(ControlHandler handler, ControlRequest request) {
+  if (!is_changing_command(request.message)) {
+    co_return co_await handler(std::move(request));
+  }
+  if (thawed_policy_ == ChangePolicy::kFail) {
+    co_return make_error(EROFS, "a mount with `-o snapshot` cannot change its disk");
+  }
+  while (is_active()) {
+    co_await thawed_.wait();
+    if (has_disconnected(request.connection)) {
+      co_return make_error(ECANCELED, "the client has exited during a freeze");
+    }
+  }
+  ++running_change_count_;
+  const ScopeExit end_change([this] {
+    --running_change_count_;
+    change_ended_.notify_all();
+  });
+  co_return co_await handler(std::move(request));
+}
+
 Task<> Freezer::follow_coordinator() {
+  update_policy();  // For the new incarnation.
   const uint64_t command_count = command_count_;
   const Result<Json> state =
       co_await run_with_timeout(loop_, kCoordinatorTimeout, query_coordinator());
@@ -146,10 +178,14 @@ void Freezer::end_freeze() {
   flush_task_.cancel_all();
   deadline_.reset();
   is_flushed_ = false;
+  thawed_.notify_all();
   update_policy();
 }
 
 Task<> Freezer::flush_changes() {
+  while (running_change_count_ > 0) {
+    co_await change_ended_.wait();
+  }
   co_await session_.drain_changes();
   while (!co_await node_.flush_data()) {  // The node is rejoining.
     co_await sleep_for(loop_, kFlushRetryDelay);
@@ -170,7 +206,13 @@ void Freezer::update_policy() {
   const bool must_wait = is_active() && thawed_policy_ == ChangePolicy::kStart;
   session_.set_change_policy(must_wait ? ChangePolicy::kWait : thawed_policy_);
   thaw_wait_.reset();
-  if (Incarnation* incarnation = node_.find_incarnation(); must_wait && incarnation != nullptr) {
+  Incarnation* incarnation = node_.find_incarnation();
+  if (incarnation == nullptr) {
+    return;
+  }
+  incarnation->get_filesystem().get_snapshots().set_maintenance_enabled(
+      !is_active() && thawed_policy_ == ChangePolicy::kStart);
+  if (must_wait) {
     thaw_wait_.emplace(incarnation->get_locks().get_wait_ledger().add_remote_wait());
   }
 }

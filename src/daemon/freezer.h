@@ -15,6 +15,8 @@ class Freezer {
 
   [[nodiscard]] bool is_active() const { return deadline_.has_value(); }
   [[nodiscard]] Duration get_remaining_time() const;
+  // Runs `handler`. If `request` changes the volume, it is subject to the same policy as a call.
+  Task<Result<nlohmann::json>> run_command(ControlHandler handler, ControlRequest request);
 
  private:
   using Json = nlohmann::json;
@@ -49,7 +51,10 @@ class Freezer {
   bool was_interrupted_ = false;
   // Those of the last freezes, in order. An entry is empty once its own job has thawed.
   std::vector<std::string> jobs_;
-  uint64_t command_count_ = 0;  // Of the freeze and thaw queries.
+  uint64_t command_count_ = 0;       // Of the freeze and thaw queries.
+  size_t running_change_count_ = 0;  // Of run_command().
+  WaitQueue thawed_;
+  WaitQueue change_ended_;
   TaskScope flush_task_{loop_};
   TaskScope expiry_task_{loop_};
 };

@@ -1,7 +1,6 @@
 #include "fs/snapshot/snapshot_participant.h"
 
 #include "base/probe.h"
-#include "runtime/continuation.h"
 
 namespace rollfs {
 
@@ -35,8 +34,13 @@ Task<Result<>> SnapshotParticipant::drain_changes(SnapshotRequest request) {
   last_request_ = request;
   volume_.is_preparing_snapshot = true;
   set_attempt_timeout(kDrainTimeout);
-  return and_then(services_.pending_names.insert_all_names(),
-                  [this] { return services_.files.get_deferred_writes().commit_all_files(); });
+  return store_cached_changes();
+}
+
+Task<Result<>> SnapshotParticipant::store_cached_changes() {
+  CO_TRY(co_await services_.pending_names.insert_all_names());
+  CO_TRY(co_await services_.times.publish_own_changes());
+  co_return co_await services_.files.get_deferred_writes().commit_all_files();
 }
 
 Task<Result<>> SnapshotParticipant::hold_changes(SnapshotRequest request) {

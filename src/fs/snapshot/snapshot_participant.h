@@ -22,6 +22,7 @@ class SnapshotParticipant {
 
  private:
   Task<Result<>> drain_changes(SnapshotRequest request);
+  Task<Result<>> store_cached_changes();
   Task<Result<>> hold_changes(SnapshotRequest request);
   Result<> enter_epoch(SnapshotRequest request);
   Task<Result<>> write_checkpoint(SnapshotRequest request);

@@ -69,6 +69,8 @@ Task<Result<>> SnapshotService::enter_current_epoch() {
 void SnapshotService::start() {
   is_running_ = true;
   tasks_.spawn(run_maintenance());
+  // A predecessor can have left the kernel with pages of a snapshot that has been destroyed since.
+  tasks_.spawn(dependencies_.prepare_destruction());
 }
 
 void SnapshotService::stop() {
@@ -281,7 +283,7 @@ Task<Result<std::vector<RecordNumber>>> SnapshotService::list_changed_records(Ep
 }
 
 Task<Result<>> SnapshotService::maintain_table() {
-  while (true) {
+  while (is_maintenance_enabled_) {
     const SnapshotTable table = CO_TRY(co_await store_.read_table());
     const std::vector<std::string> expired_names = list_expired_snapshots(table);
     const std::vector<std::string> due_names = list_due_snapshots(table, volume_.get_timestamp());
@@ -293,9 +295,10 @@ Task<Result<>> SnapshotService::maintain_table() {
     } else if (!due_names.empty()) {
       CO_TRY(co_await create_snapshot(due_names.front(), /*is_scheduled=*/true));
     } else {
-      co_return {};
+      break;
     }
   }
+  co_return {};
 }
 
 Task<> SnapshotService::run_maintenance() {

@@ -30,6 +30,8 @@ class SnapshotService {
   void start();
   void stop();
   void handle_view_change() { exchange_.handle_view_change(); }
+  // While disabled, the schedule creates and destroys nothing.
+  void set_maintenance_enabled(bool is_enabled) { is_maintenance_enabled_ = is_enabled; }
 
   // Fails unless the volume has been converted to format 2.
   [[nodiscard]] Result<> check_format() const;
@@ -71,6 +73,7 @@ class SnapshotService {
   Volume& volume_;
   SnapshotStore& store_;
   bool is_running_ = false;
+  bool is_maintenance_enabled_ = true;
   SnapshotParticipant participant_;
   SnapshotExchange exchange_;
   TaskScope tasks_;

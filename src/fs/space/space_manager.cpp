@@ -202,6 +202,12 @@ std::optional<Reservation> SpaceManager::try_reserve(uint64_t data_block_count,
 }
 
 Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePriority priority) {
+  // SnapshotCleaner can need the last free blocks to end the backlog, so no reservation waits for
+  // it.
+  while (is_throttled(priority)) {
+    count_probe("fs.retention_throttled");
+    co_await retention_.get_backlog_queue().wait();
+  }
   while (true) {
     if (needs_refill(count, priority)) {
       const uint64_t headroom = get_headroom(priority);
@@ -227,7 +233,9 @@ Task<Result<Reservation>> SpaceManager::wait_and_reserve(uint64_t count, SpacePr
   Reservation reservation = blocks_.reserve(count);
   ++waiting_reservation_count_;
   const ScopeExit end_wait([this] { --waiting_reservation_count_; });
-  CO_TRY(co_await wait_for_admission(priority));
+  if (!can_admit(priority)) {
+    CO_TRY(co_await wait_until_admitted(priority, HeldSpace::kReservation));
+  }
   record_demand(UnitKind::kBlock, priority == SpacePriority::kGrowth);
   co_return reservation;
 }
@@ -290,7 +298,7 @@ Task<Result<BorrowedBlocks>> SpaceManager::borrow_blocks(uint64_t data_block_cou
   BorrowedBlocks borrowed;
   borrowed.space_guard = CO_TRY(co_await refill(UnitKind::kBlock, count, SpacePriority::kRemoval));
   borrowed.reservation = blocks_.reserve(count - kMetadataBlockCount);
-  CO_TRY(co_await wait_until_admitted(SpacePriority::kRemoval, /*has_space_guard=*/true));
+  CO_TRY(co_await wait_until_admitted(SpacePriority::kRemoval, HeldSpace::kSpaceGuard));
   if (count_missing_spare_records(SpacePriority::kReclaim) > 0) {
     borrowed = {};
     co_return co_await borrow_blocks(data_block_count);
@@ -353,7 +361,7 @@ bool SpaceManager::can_admit(SpacePriority priority) const {
          count_missing_spare_records(priority) == 0;
 }
 
-Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority, bool has_space_guard) {
+Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority, HeldSpace held_space) {
   while (true) {
     if (!volume_.log.has_capacity()) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
@@ -361,10 +369,10 @@ Task<Result<>> SpaceManager::wait_until_admitted(SpacePriority priority, bool ha
       const LockGuard guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
     } else if (is_table_congested(priority)) {
       CO_TRY(co_await wait_for_table_capacity(priority));
-    } else if (!has_space_guard && is_throttled(priority)) {
+    } else if (held_space == HeldSpace::kNone && is_throttled(priority)) {
       count_probe("fs.retention_throttled");
       co_await retention_.get_backlog_queue().wait();
-    } else if (!has_space_guard && count_missing_spare_records(priority) > 0) {
+    } else if (held_space != HeldSpace::kSpaceGuard && count_missing_spare_records(priority) > 0) {
       CO_TRY(co_await claim_spare_records(priority));
     } else if (hold_deadline_ && is_held(priority)) {
       count_probe("fs.change_held");

@@ -124,6 +124,8 @@ class SpaceManager : private LockHooks {
   static constexpr Duration kPublishInterval = 100ms;
   static constexpr Duration kMaxIdleAdvance = 25ms;
 
+  enum class HeldSpace : uint8_t { kNone, kReservation, kSpaceGuard };
+
   // A recall of the pools that found too few units.
   struct FailedRecall {
     uint64_t number = 0;
@@ -141,8 +143,10 @@ class SpaceManager : private LockHooks {
   bool needs_refill(uint64_t count, SpacePriority priority);
   void record_demand(UnitKind kind, bool is_growth);
   [[nodiscard]] bool can_admit(SpacePriority priority) const;
-  // With `has_space_guard`, it waits for nothing that can need a refill.
-  Task<Result<>> wait_until_admitted(SpacePriority priority, bool has_space_guard = false);
+  // With a reservation, it ignores the backlog of SnapshotCleaner. With the space guard, it waits
+  // for nothing that can need a refill.
+  Task<Result<>> wait_until_admitted(SpacePriority priority,
+                                     HeldSpace held_space = HeldSpace::kNone);
   [[nodiscard]] bool is_held(SpacePriority priority) const;
   [[nodiscard]] bool is_throttled(SpacePriority priority) const;
   [[nodiscard]] size_t count_missing_spare_records(SpacePriority priority) const;

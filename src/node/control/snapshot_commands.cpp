@@ -2,7 +2,6 @@
 
 #include "fs/snapshot/snapshot_service.h"
 #include "node/control/control_protocol.h"
-#include "node/incarnation.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -146,9 +145,6 @@ Task<Result<>> run_summary(const Json& /*request*/, Json& output, SnapshotServic
 Task<Result<Json>> handle_command(Node& node, SnapshotCommand command, ControlRequest request) {
   Json output;
   CO_TRY(co_await node.run_with_filesystem([&](ClusterFilesystem& filesystem) -> Task<Result<>> {
-    if (command != run_list && command != run_summary && node.find_incarnation()->is_snapshot()) {
-      return make_error(EROFS, "a mount with `-o snapshot` cannot change its disk");
-    }
     return command(request.message, output, filesystem.get_snapshots());
   }));
   co_return output;
