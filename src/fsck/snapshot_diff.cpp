@@ -4,9 +4,7 @@
 
 #include "fsck/snapshot_changes.h"
 #include "fsck/stale_attributes.h"
-#include "membership/quarantine/redirecting_device.h"
-#include "membership/read_superblock.h"
-#include "membership/volume_state.h"
+#include "fsck/live_volume.h"
 
 namespace rollfs {
 namespace {
@@ -259,23 +257,28 @@ Task<Result<SnapshotDiff>> compare_trees(const CheckContext& context, DiffQuery 
   co_return diff;
 }
 
-}  // namespace
-
-Task<Result<SnapshotDiff>> compare_snapshots(EventLoop& loop, BlockDevice& disk, DiffQuery query) {
-  const Superblock superblock = CO_TRY(co_await read_superblock(disk));
-  const View view = CO_TRY(co_await read_current_view(disk, superblock));
-  RedirectingDevice volume_disk(loop, disk, view.quarantine);
-  const CheckContext context(loop, volume_disk, superblock, {});
+Task<Result<>> store_diff(EventLoop& loop, DiffQuery query, SnapshotDiff& diff, BlockDevice& disk,
+                          const Superblock& superblock, const View& /*view*/) {
+  const CheckContext context(loop, disk, superblock, {});
   Result<SnapshotDiff> result = co_await compare_trees(context, query);
-  if (result || !query.changed_records ||
-      (result.error().code != ESTALE && result.error().code != kErrorCorrupt &&
-       result.error().code != kErrorMedium)) {
-    co_return result;
+  const int code = result ? 0 : result.error().code;
+  if (!query.changed_records || (code != ESTALE && code != kErrorCorrupt && code != kErrorMedium)) {
+    diff = CO_TRY(std::move(result));
+    co_return {};
   }
   // A listed record can be unreadable or absent although neither tree needs it.
   query.changed_records.reset();
-  SnapshotDiff diff = CO_TRY(co_await compare_trees(context, std::move(query)));
+  diff = CO_TRY(co_await compare_trees(context, std::move(query)));
   diff.inconsistency = result.error();
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<SnapshotDiff>> compare_snapshots(EventLoop& loop, BlockDevice& disk, DiffQuery query) {
+  SnapshotDiff diff;
+  CO_TRY(co_await read_live_volume(
+      loop, disk, std::bind_front(store_diff, std::ref(loop), std::move(query), std::ref(diff))));
   co_return diff;
 }
 

@@ -1,3 +1,5 @@
+#include "fsck/live_volume.h"
+#include "membership/volume_state.h"
 #include "fsck/usage_scan.h"
 
 #include <sys/stat.h>
@@ -7,9 +9,6 @@
 #include <ranges>
 
 #include "fsck/passes.h"
-#include "membership/quarantine/redirecting_device.h"
-#include "membership/read_superblock.h"
-#include "membership/volume_state.h"
 
 namespace rollfs {
 namespace {
@@ -181,15 +180,10 @@ Task<Result<>> repeat_walk(CheckContext& context) {
   co_return co_await check_namespace(context);
 }
 
-}  // namespace
-
-Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk, UsageQuery query,
-                                     ProgressHandler handle_progress) {
-  const Superblock superblock = CO_TRY(co_await read_superblock(disk));
-  const View view = CO_TRY(co_await read_current_view(disk, superblock));
+Task<Result<>> store_usage(EventLoop& loop, const UsageQuery& query, ProgressHandler handle_progress,
+ UsageReport& report, BlockDevice& disk, const Superblock& superblock, const View& view) {
   UsageCollector collector(superblock, query);
-  RedirectingDevice volume_disk(loop, disk, view.quarantine);
-  CheckContext context(loop, volume_disk, superblock, std::move(handle_progress));
+  CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.observer = &collector;
   CO_TRY(co_await scan_volume(context, view));
   const auto find_unscanned_group = [&] {
@@ -205,7 +199,18 @@ Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk, UsageQu
         kErrorCorrupt, "the header or the record bitmap of group {} is damaged; run `rollfs fsck`",
         group - context.groups.begin());
   }
-  co_return collector.take_report();
+  report = CO_TRY(collector.take_report());
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk, UsageQuery query,
+                                     ProgressHandler handle_progress) {
+  UsageReport report;
+  CO_TRY(co_await read_live_volume(loop, disk, std::bind_front(store_usage, std::ref(loop),
+     std::cref(query), std::move(handle_progress), std::ref(report))));
+  co_return report;
 }
 
 }  // namespace rollfs
