@@ -35,12 +35,17 @@ def write_records(path: str, first_index: int) -> Counter[str]:
     return errors
 
 
-def main() -> int:
+def write_alternately() -> tuple[bool, list[Counter[str]]]:
     with Cluster(1) as cluster, mount_node(cluster, is_traced=False) as mountpoint:
         write_file(path := cluster.get_path(0, "table"), b"")
         with multiprocessing.get_context("fork").Pool(2) as pool:
             results = pool.starmap(write_records, [(f"{mountpoint}/table", 0), (path, 1)])
         is_intact = read_file(path) == b"".join(b"%015d\n" % index for index in range(RECORD_COUNT))
+    return is_intact, results
+
+
+def main() -> int:
+    is_intact, results = write_alternately()
     print(f"{is_intact=}; errors: expected only EINTR on the first node, actual {results}")
     return int(not is_intact or bool(results[0].keys() - {"EINTR"} or results[1]))
 

@@ -14,7 +14,7 @@ def close_file(path: str, barrier: Barrier) -> None:
     os.close(descriptor)
 
 
-def run_test() -> int:
+def kill_closing_job() -> list[bool]:
     with Cluster(2) as cluster:
         write_file(cluster.get_path(0, "file"), b"data")
         barrier = multiprocessing.Barrier(2)
@@ -32,9 +32,14 @@ def run_test() -> int:
         cluster.inject_fault("heal")
         job.join(60)
         states.append(job.is_alive())
+    return states
+
+
+def main() -> int:
+    states = kill_closing_job()
     print(f"alive during and after the pause: expected [True, False], actual {states}")
     return int(states != [True, False])
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_test)
+    exit_with_verdict(main)

@@ -10,7 +10,7 @@ import signal
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict
 
 
-def main() -> int:
+def read_hole() -> tuple[int | None, int, bytes]:
     with Cluster(1, "64M") as cluster, open(cluster.get_path(0, "sparse"), "w+b") as file:
         file.truncate(MIB)
         with open(cluster.get_path(0, "filler"), "wb", buffering=0) as filler:
@@ -28,6 +28,11 @@ def main() -> int:
             except OSError as error:
                 error_code = error.errno
             results = (loader.exitcode, error_code, os.pread(file.fileno(), 1, 0))
+    return results
+
+
+def main() -> int:
+    results = read_hole()
     print(f"load, sendfile and read: expected SIGBUS, ENOSPC and a zero, actual {results}")
     return int(results != (-signal.SIGBUS, errno.ENOSPC, bytes(1)))
 

@@ -12,7 +12,8 @@ from regressions.sizes.queued_ring_append_eintr import SIZE, append_records
 from regressions.sizes.uninspectable_noappend_appends import RWF_NOAPPEND
 
 
-def main() -> int:
+def write_beside_appends() -> tuple[dict[bytes, int], bytes]:
+    """Returns the offset that each record was given, and the content of the file."""
     offsets: dict[bytes, int] = {}
     with Cluster(1) as cluster, mount_node(cluster, is_traced=False) as mountpoint:
         with ProcessPoolExecutor(1) as executor:
@@ -24,6 +25,11 @@ def main() -> int:
                     os.pwritev(log.fileno(), [record], offsets[record], RWF_NOAPPEND)
             appender.result()
         data = read_file(cluster.get_path(0, "log"))
+    return offsets, data
+
+
+def main() -> int:
+    offsets, data = write_beside_appends()
     records = [(data[offset : offset + SIZE], offset) for offset in range(0, len(data), SIZE)]
     written = [record for record, offset in records if offsets.get(record, len(data)) <= offset]
     print(f"records at or after their offsets: expected={len(offsets)} actual={len(written)}")

@@ -17,7 +17,7 @@ def use_scratch_files(directory: str, file_count: int) -> None:
         os.close(descriptor)
 
 
-def run_test() -> int:
+def count_stale_results(checks_before_close: bool) -> int:
     with Cluster(2) as cluster:
         directories, stale_count = [cluster.get_path(node, "scratch") for node in range(2)], 0
         os.mkdir(directories[0])
@@ -39,11 +39,18 @@ def run_test() -> int:
             )
             if trial % 2:
                 stale_count += not os.path.exists(f"{directories[0]}/persistent{trial}")
+            elif checks_before_close:
+                stale_count += os.stat(directories[0]).st_mtime_ns == old_time
             os.close(descriptor)
             stale_count += os.stat(directories[0]).st_mtime_ns == old_time
+    return stale_count
+
+
+def main() -> int:
+    stale_count = count_stale_results(checks_before_close=False)
     print(f"old names or times after {TRIAL_COUNT} creates: expected 0, actual {stale_count}")
     return int(stale_count > 0)
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_test)
+    exit_with_verdict(main)

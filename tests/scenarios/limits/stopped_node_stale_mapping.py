@@ -15,7 +15,7 @@ def load_on_request(path: str, connection: Connection) -> None:
         connection.recv()
 
 
-def main() -> int:
+def load_across_eviction() -> list[bytes]:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "asset"), b"old")
         connection, child_connection = multiprocessing.Pipe()
@@ -37,6 +37,11 @@ def main() -> int:
         results = [stopped_result, connection.recv()]
         reader.kill()
         reader.join()
+    return results
+
+
+def main() -> int:
+    results = load_across_eviction()
     print(f"loads before and after the rejoin: expected old and new, actual {results}")
     return int(results != [b"old", b"new"])
 

@@ -47,7 +47,7 @@ def run_case(path: str, previous_size: int, is_synchronized: bool) -> list[int |
     return error_codes
 
 
-def main() -> int:
+def run_cases() -> dict[str, list[int | None]]:
     with ControlledCluster(3) as cluster, ThreadPoolExecutor(len(CASES)) as executor:
         futures = {
             case: executor.submit(run_case, cluster.get_path(1, case), *arguments)
@@ -61,6 +61,11 @@ def main() -> int:
         cluster.wait_until_healthy()
         BARRIER.wait()
         actual = {case: future.result() for case, future in futures.items()}
+    return actual
+
+
+def main() -> int:
+    actual = run_cases()
     expected = {case: [errno.EIO, 0, 0] for case in CASES}
     expected["after_full_request"] = [errno.EIO, errno.EIO, 0]
     print(f"error codes: {expected=} {actual=}")

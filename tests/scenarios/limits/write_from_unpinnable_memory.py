@@ -27,7 +27,7 @@ def map_unpinnable_memory() -> mmap.mmap:
     return mmap.mmap(descriptor, BUFFER_SIZE)
 
 
-def main() -> int:
+def write_unpinnable_memory() -> tuple[int, bytes]:
     with Cluster(1) as cluster, map_unpinnable_memory() as buffer:
         write_file(f"{cluster.directory}/local-output", buffer)
         path, error_code = cluster.get_path(0, "output"), 0
@@ -37,6 +37,11 @@ def main() -> int:
         except OSError as error:
             error_code = error.errno
         content = read_file(path)
+    return error_code, content
+
+
+def main() -> int:
+    error_code, content = write_unpinnable_memory()
     print(f"expected EFAULT and the old content, actual {error_code=} and {content[:10]}")
     return int((error_code, content) != (errno.EFAULT, b"old"))
 
