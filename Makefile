@@ -13,8 +13,8 @@ CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-fail
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
 
+package: PACKAGE_GROUPS := package
 package: build
-	@scripts/install-packages.sh package
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target documentation portable_rollfs
 	rm -f build/rollfs_*.deb build/rollfs-*.rpm
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B build
@@ -24,9 +24,9 @@ test-package: package
 	scripts/check-package.sh build/rollfs_*.deb build/rollfs-*.rpm
 
 # The mount namespace of a scenario would pin the mounts of other tests, so the scenarios run last.
+test: PACKAGE_GROUPS := test
 test: build-all
 	@scripts/check-fuse.sh
-	@scripts/install-packages.sh test
 	$(CTEST) --label-exclude '^scenario$$'
 	$(CTEST) --label-regex '^scenario$$' --parallel $$(($(JOBS) * 5 / 4))
 
@@ -64,9 +64,9 @@ demo: build
 	@scripts/demo.sh $(BUILD_DIRECTORY)/rollfs
 
 # clang-tidy reads the precompiled headers that the build produces.
+lint: PACKAGE_GROUPS := lint
 lint: build
 	cmake --build $(BUILD_DIRECTORY) --target test_headers
-	@scripts/install-packages.sh lint
 	scripts/lint.sh $(BUILD_DIRECTORY) $(JOBS)
 
 format:
@@ -76,8 +76,11 @@ format:
 clean:
 	rm -rf build
 
+# An installation can upgrade the system's headers, so it precedes the build.
 configure:
-	@scripts/install-packages.sh build $(if $(SANITIZERS)$(filter generate,$(PROFILE)),instrumentation)
+	@scripts/install-packages.sh build $(PACKAGE_GROUPS) \
+	  $(if $(SANITIZERS)$(filter generate,$(PROFILE)),instrumentation)
+	@scripts/remove-stale-headers.sh $(BUILD_DIRECTORY)
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DROLLFS_SANITIZERS=$(SANITIZERS) -DROLLFS_PROFILE=$(PROFILE)
 
