@@ -11,7 +11,8 @@
 namespace rollfs {
 
 // The device applies the redirections of the view.
-using LiveVolumeReader = std::function<Task<Result<>>(BlockDevice&, const Superblock&, const View&)>;
+using LiveVolumeReader =
+    std::function<Task<Result<>>(BlockDevice&, const Superblock&, const View&)>;
 
 // Runs `read_volume`, and again if the volume has grown or its redirections have changed meanwhile.
 Task<Result<>> read_live_volume(EventLoop& loop, BlockDevice& disk, LiveVolumeReader read_volume);

@@ -2,9 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "fsck/live_volume.h"
 #include "fsck/snapshot_changes.h"
 #include "fsck/stale_attributes.h"
-#include "fsck/live_volume.h"
 
 namespace rollfs {
 namespace {

@@ -1,5 +1,3 @@
-#include "fsck/live_volume.h"
-#include "membership/volume_state.h"
 #include "fsck/usage_scan.h"
 
 #include <sys/stat.h>
@@ -8,7 +6,9 @@
 #include <deque>
 #include <ranges>
 
+#include "fsck/live_volume.h"
 #include "fsck/passes.h"
+#include "membership/volume_state.h"
 
 namespace rollfs {
 namespace {
@@ -180,8 +180,9 @@ Task<Result<>> repeat_walk(CheckContext& context) {
   co_return co_await check_namespace(context);
 }
 
-Task<Result<>> store_usage(EventLoop& loop, const UsageQuery& query, ProgressHandler handle_progress,
- UsageReport& report, BlockDevice& disk, const Superblock& superblock, const View& view) {
+Task<Result<>> store_usage(EventLoop& loop, const UsageQuery& query,
+                           ProgressHandler handle_progress, UsageReport& report, BlockDevice& disk,
+                           const Superblock& superblock, const View& view) {
   UsageCollector collector(superblock, query);
   CheckContext context(loop, disk, superblock, std::move(handle_progress));
   context.observer = &collector;
@@ -208,8 +209,9 @@ Task<Result<>> store_usage(EventLoop& loop, const UsageQuery& query, ProgressHan
 Task<Result<UsageReport>> scan_usage(EventLoop& loop, BlockDevice& disk, UsageQuery query,
                                      ProgressHandler handle_progress) {
   UsageReport report;
-  CO_TRY(co_await read_live_volume(loop, disk, std::bind_front(store_usage, std::ref(loop),
-     std::cref(query), std::move(handle_progress), std::ref(report))));
+  CO_TRY(co_await read_live_volume(loop, disk,
+                                   std::bind_front(store_usage, std::ref(loop), std::cref(query),
+                                                   std::move(handle_progress), std::ref(report))));
   co_return report;
 }
 
