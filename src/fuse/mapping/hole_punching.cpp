@@ -32,8 +32,8 @@ bool may_wait_in_hole_punch(uint32_t thread_id) {
     return false;
   }
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-  return (call && (call->number == SYS_fallocate || call->is_i386)) ||
-         is_io_uring_worker(thread_id) || read_thread_file(thread_id, "syscall").empty();
+  return (call && call->number == SYS_fallocate) || is_io_uring_worker(thread_id) ||
+         read_thread_file(thread_id, "syscall").empty();
 }
 
 // True if the sender of an unanswered READ is seen not to wait for it, so that it is readahead.
@@ -57,16 +57,16 @@ bool has_left_request(uint32_t thread_id) {
 
 }  // namespace
 
-// The kernel zeroes the range in its pages after the reply, when it could have newer data.
+// The kernel zeroes the range in its pages after the reply, when it could have newer data. Any
+// descriptor that is opened until then can cache such a page.
 bool WritablePages::zeroes_pages(const Request& request) const {
   return request.header.opcode == FUSE_FALLOCATE &&
          (request.get_argument<fuse_fallocate_in>().mode &
           (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0 &&
-         has_writable_descriptor(request.header.nodeid) &&
          services_.table.get_inode(request.header.nodeid).has_reference;
 }
 
-void WritablePages::begin_hole_punch(File& file, const Request& request) const {
+void WritablePages::begin_hole_punch(File& file, const Request& request) {
   const auto input = request.get_argument<fuse_fallocate_in>();
   const uint64_t page_size = ::getpagesize();
   const FileRange pages{input.offset / page_size * page_size,
@@ -76,6 +76,21 @@ void WritablePages::begin_hole_punch(File& file, const Request& request) const {
       services_.workers.start_job([channel = services_.writer.get_channel(), inode = file.inode] {
         channel.wait_for_inode_lock(inode);
       })});
+  tasks_.spawn(finish_hole_punch(file.inode, file.hole_punch));
+}
+
+// The call has zeroed part of each page that was served before its end, and that can be newer.
+Task<> WritablePages::finish_hole_punch(KernelInodeId inode, std::shared_ptr<HolePunch> punch) {
+  co_await punch->end->wait();
+  if (!files_.contains(inode)) {
+    co_return;
+  }
+  const FileReference file = open_file(inode);
+  if (punch->has_served_page) {
+    const ChangeGuard guard(*this, inode);
+    std::ignore = co_await flush_file(inode);
+    co_await services_.pages.invalidate_ranges(inode, {punch->pages});
+  }
 }
 
 // The sender of such a request holds the kernel's inode lock, and can wait for a page READ.
@@ -132,6 +147,7 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
     services_.errors.record_possible_loss(id);
     file.hole_punch.reset();
   }
+  punch->has_served_page |= is_running();
   co_return {};
 }
 

@@ -194,7 +194,7 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     }
     co_await begin_change(changed_inode, access.change_);
     if (zeroes_pages(request)) {
-      CO_TRY(co_await pin_for_reply(request, inode, access));
+      CO_TRY(co_await pin_for_reply(request, inode, access, /*is_exclusive=*/true));
     }
   } else if (depends_on_stores(request)) {
     // A job must not wait for another.

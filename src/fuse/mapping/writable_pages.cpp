@@ -102,7 +102,8 @@ void WritablePages::FileReleaser::operator()(File* file) const {
 
 void WritablePages::release_idle_file(File& file) {
   unpin_file(file);  // A READ can have failed.
-  if (const KernelInodeId inode = file.inode; !has_writable_descriptor(inode)) {
+  if (const KernelInodeId inode = file.inode;
+      !has_writable_descriptor(inode) && !file.may_discard_pages({0, kMaxFileSize})) {
     files_.erase(inode);
     services_.forget_inode(inode);
   }

@@ -185,6 +185,7 @@ class WritablePages {
     uint32_t thread_id = 0;
     std::shared_ptr<WorkerThreads::Job> end;  // Finishes after the call.
     std::vector<FileRange> refused_ranges;
+    bool has_served_page = false;
   };
 
   // The callers that have opened a file with O_RDWR, or have read a page through such a descriptor.
@@ -241,7 +242,8 @@ class WritablePages {
 
   // hole_punching.cpp
   [[nodiscard]] bool zeroes_pages(const Request& request) const;
-  void begin_hole_punch(File& file, const Request& request) const;
+  void begin_hole_punch(File& file, const Request& request);
+  Task<> finish_hole_punch(KernelInodeId inode, std::shared_ptr<HolePunch> punch);
   void detect_end_of_hole_punch(const Request& request);
   // Returns when the page READ of `range` may be served. An error is its result.
   Task<Result<>> wait_for_hole_punch(File& file, FileRange range, uint32_t reader_id);
