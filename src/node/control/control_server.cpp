@@ -7,8 +7,12 @@
 #include "base/log.h"
 #include "base/rate_limit.h"
 #include "base/scope_exit.h"
+#include "node/control/cluster_commands.h"
 #include "node/control/control_protocol.h"
 #include "node/control/control_socket.h"
+#include "node/control/inspection_protocol.h"
+#include "node/control/quota_commands.h"
+#include "node/control/snapshot_commands.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -16,7 +20,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr size_t kMaxClientCount = 64;
+constexpr size_t kMaxClientCount = 256;
+// Other commands can wait for as long as the volume stalls, also after their clients have exited.
+constexpr std::array kNonblockingCommands = {
+    kStatusCommand,          kInspectCommand,   kFilterPeersCommand,  kSpaceSummaryCommand,
+    kSnapshotSummaryCommand, kEvictNodeCommand, kEndQuarantineCommand};
+constexpr size_t kMaxBlockingCommandCount = kMaxClientCount - 64;
 // Limits the transfer of the request and of the response, but not the handler.
 constexpr Duration kTransferTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -185,6 +194,13 @@ class SocketControlServer final : public ControlServer {
     if (command == commands_.end()) {
       co_return make_error(EOPNOTSUPP, "{} '{}'", kUnknownCommandMessage, name);
     }
+    const size_t weight = std::ranges::count(kNonblockingCommands, name) == 0 ? 1 : 0;
+    if (blocking_command_count_ + weight > kMaxBlockingCommandCount) {
+      co_return make_error(EBUSY, "{} earlier commands are still running; see `rollfs status`",
+                           blocking_command_count_);
+    }
+    blocking_command_count_ += weight;
+    const ScopeExit end_command([this, weight] { blocking_command_count_ -= weight; });
     co_return co_await command->second(
         {.message = std::move(message), .user_id = user_id, .connection = socket});
   }
@@ -195,6 +211,7 @@ class SocketControlServer final : public ControlServer {
   FileDescriptor listener_;
   std::unique_ptr<DescriptorWatch> watch_;
   size_t public_client_count_ = 0;
+  size_t blocking_command_count_ = 0;
   RateLimit refusal_log_limit_{10s, 4};
   TaskScope clients_;
   TaskScope acceptor_;
