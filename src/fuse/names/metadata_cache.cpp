@@ -147,7 +147,9 @@ void KernelMetadataCache::send_reply(const Request& request, Reply& reply, Kerne
       .inode = entry != nullptr && entry->nodeid == 0 ? 0 : inode,
       .opcode = request.header.opcode};
   tracked.has_attributes = tracked.inode != 0 && find_attributes(reply) != nullptr;
-  if (reply.max_name_duration > 0s || reply.max_attribute_duration > 0s) {
+  // A listing comes here if it has waited for the lease, and then has no field for a timeout.
+  if ((entry != nullptr || tracked.has_attributes) &&
+      (reply.max_name_duration > 0s || reply.max_attribute_duration > 0s)) {
     choose_timeouts(request, reply, lease_expiry, tracked);
   }
   channel_.send_reply(request.header.unique, encode_body(reply), reply.data);
