@@ -25,9 +25,7 @@ Result<std::optional<FileDescriptor>> reuse_running_mount(const KernelMountOptio
         "and options {}; pass the same ones, or end its users first",
         options.mountpoint.string(), connection.at("disk").dump(), connection.at("options").dump());
   }
-  const FileDescriptor daemon = open_process(status->at("pid"));
-  const FileDescriptor device(static_cast<int>(
-      ::syscall(SYS_pidfd_getfd, daemon.get(), connection.at("descriptor").get<int>(), 0)));
+  const FileDescriptor device = copy_descriptor(status->at("pid"), connection.at("descriptor"));
   if (!device.is_valid()) {
     return make_system_error("cannot reuse the previous mount at {}, which is still in use",
                              options.mountpoint.string());

@@ -293,12 +293,10 @@ Task<StoreOutcome> PermissionSynchronizer::run_job(WorkerJobKey key, bool may_wa
        (cached.link_count == 0 && result.fetched.link_count > 0))) {
     co_return StoreOutcome::kDiscarded;
   }
-  // For an inode that no path reaches, further attempts would only delay each GETATTR.
   AttributeTracker& tracker = get_tracker(key.inode);
-  if (table.get_inode(key.inode).id == id &&
+  if (result.error_code == 0 && table.get_inode(key.inode).id == id &&
       tracker.get_permission_change_count() == change_count &&
-      (result.error_code == 0 ? cached.permissions == tracker.get_permissions()
-                              : result.error_code == ESTALE && may_walk_path && !is_forced)) {
+      cached.permissions == tracker.get_permissions()) {
     tracker.record_stored_permissions();
   }
   co_return result.error_code == 0 ? StoreOutcome::kStored : StoreOutcome::kUnreachable;

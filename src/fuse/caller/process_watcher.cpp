@@ -31,6 +31,11 @@ FileDescriptor open_process(pid_t process_id) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
 }
 
+FileDescriptor copy_descriptor(pid_t process_id, int descriptor) {
+  return FileDescriptor(
+      static_cast<int>(::syscall(SYS_pidfd_getfd, open_process(process_id).get(), descriptor, 0)));
+}
+
 std::string describe_exit_status(int status) {
   return WIFSIGNALED(status) ? fmt::format("was ended by signal {} ({})", WTERMSIG(status),
                                            ::strsignal(WTERMSIG(status)))

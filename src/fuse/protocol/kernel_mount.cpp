@@ -12,6 +12,7 @@
 
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
+#include <map>
 #include <vector>
 
 #include "base/log.h"
@@ -26,14 +27,23 @@ constexpr uint64_t kFailedRequestIdRange = kRequestIdStep * 65536;
 
 bool is_root() { return ::geteuid() == 0; }
 
+// glibc 2.34 has no functions for these calls.
+FileDescriptor create_detached_mount(const char* type,
+                                     const std::map<std::string, std::string>& parameters = {}) {
+  const FileDescriptor context(static_cast<int>(::syscall(SYS_fsopen, type, FSOPEN_CLOEXEC)));
+  for (const auto& [key, value] : parameters) {
+    ::syscall(SYS_fsconfig, context.get(), FSCONFIG_SET_STRING, key.c_str(), value.c_str(), 0);
+  }
+  ::syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  return FileDescriptor(static_cast<int>(::syscall(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0)));
+}
+
 FileDescriptor open_abort_file(dev_t device_number) {
-  // A private instance of fusectl, because containers rarely have it mounted. glibc 2.34 has no
-  // functions for these calls.
-  const FileDescriptor context(static_cast<int>(::syscall(SYS_fsopen, "fusectl", FSOPEN_CLOEXEC)));
-  const FileDescriptor directory(
-      ::syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0
-          ? static_cast<int>(::syscall(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0))
-          : ::open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
+  // A private instance of fusectl, because containers rarely have it mounted.
+  FileDescriptor directory = create_detached_mount("fusectl");
+  if (!directory.is_valid()) {
+    directory = FileDescriptor(::open("/sys/fs/fuse/connections", O_PATH | O_CLOEXEC));
+  }
   const std::string path = fmt::format("{}/abort", minor(device_number));
   return FileDescriptor(::openat(directory.get(), path.c_str(), O_WRONLY | O_CLOEXEC));
 }
@@ -128,6 +138,11 @@ Result<> mount_connection(int device, const KernelMountOptions& options) {
                              errno == EPERM ? " (the process needs CAP_SYS_ADMIN)" : "");
   }
   return {};
+}
+
+// Without the other parameters of mount_connection(), the kernel cannot create a new filesystem.
+FileDescriptor mount_detached(int device) {
+  return create_detached_mount("fuse", {{"fd", std::to_string(device)}});
 }
 
 Result<> check_not_mounted(const std::filesystem::path& mountpoint) {

@@ -8,12 +8,15 @@
 
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_scan.h"
-#include "node/mount_table.h"
+#include "fuse/caller/process_watcher.h"
+#include "fuse/protocol/kernel_mount.h"
 
 namespace rollfs {
 namespace {
 
 constexpr int kDirectoryFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+// By this much, a mount of the channel delays the node's departure after its last other mount.
+constexpr Duration kChannelMountLifetime = 1s;
 
 // Sends no request. Returns zeros on failure.
 struct statx read_cached_status(int directory, const char* path) {
@@ -113,7 +116,15 @@ void InodeOpener::release_detached_mount() {
   mount.swap(detached_mount_);
 }
 
-// The descriptors of the result are invalid if this process sees no mountpoint.
+void InodeOpener::release_expired_mount() {
+  std::unique_lock lock(mutex_);
+  if (detached_mount_ && detached_mount_->expiry <= std::chrono::steady_clock::now()) {
+    lock.unlock();
+    release_detached_mount();
+  }
+}
+
+// The descriptors of the result are invalid if this process neither sees a mountpoint nor may mount.
 std::shared_ptr<const InodeOpener::Mount> InodeOpener::open_mount(
     const StageReporter& report_stage) {
   if (const std::scoped_lock lock(mutex_); detached_mount_) {
@@ -126,6 +137,11 @@ std::shared_ptr<const InodeOpener::Mount> InodeOpener::open_mount(
   mount->is_detached = mount->path_root.is_valid();
   if (!mount->is_detached) {
     mount->path_root = FileDescriptor(::open(mountpoint.c_str(), kDirectoryFlags));
+  }
+  if (get_device(read_cached_status(mount->path_root.get(), "")) != device_number_) {
+    *mount = {.path_root = mount_channel(),
+              .is_detached = true,
+              .expiry = std::chrono::steady_clock::now() + kChannelMountLifetime};
   }
   if (get_device(read_cached_status(mount->path_root.get(), "")) != device_number_) {
     return std::make_shared<Mount>();
@@ -157,6 +173,13 @@ std::filesystem::path InodeOpener::find_mountpoint() {
     }
   }
   return {};
+}
+
+// After umount(2), the filesystem can still be in use through another mount namespace, an overlay or
+// an open file. Unlike a copy of a mountpoint, this waits for the kernel's lock on the superblock.
+FileDescriptor InodeOpener::mount_channel() const {
+  const FileDescriptor channel = copy_descriptor(::getppid(), channel_descriptor_);
+  return channel.is_valid() ? mount_detached(channel.get()) : FileDescriptor();
 }
 
 // Needs neither a privilege nor a name. A scan reads all descriptors of the machine, so one runs at

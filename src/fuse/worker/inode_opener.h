@@ -1,6 +1,7 @@
 // Opens the inodes of a mount for the threads of the worker process.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -24,9 +25,9 @@ FileDescriptor reopen_file(int descriptor, const StageReporter& report_stage);
 // Thread-safe. Only `path` in a WorkerTarget causes requests that can wait.
 class InodeOpener {
  public:
-  // The mount can leave `mountpoint`.
-  InodeOpener(dev_t device_number, std::filesystem::path mountpoint)
-      : device_number_(device_number), mountpoint_(std::move(mountpoint)) {}
+  // The mount can leave `mountpoint`. `channel_descriptor` is that of /dev/fuse in the parent process.
+  InodeOpener(dev_t device_number, std::filesystem::path mountpoint, int channel_descriptor = -1)
+      : device_number_(device_number), channel_descriptor_(channel_descriptor), mountpoint_(std::move(mountpoint)) {}
 
   // Tries the descriptor of a running job, the handle, the path, and the descriptors of other
   // processes. Returns null if all fail.
@@ -39,6 +40,8 @@ class InodeOpener {
                                                    const StageReporter& report_stage);
   // The copy keeps the filesystem mounted, so call this when idle and when the mount table changes.
   void release_detached_mount();
+  // Call before each job. No event shows the end of a mount in another namespace.
+  void release_expired_mount();
 
   [[nodiscard]] dev_t get_device_number() const { return device_number_; }
 
@@ -47,6 +50,7 @@ class InodeOpener {
     FileDescriptor path_root;  // Has O_PATH.
     FileDescriptor root;       // open_by_handle_at() refuses O_PATH.
     bool is_detached = false;
+    std::chrono::steady_clock::time_point expiry = std::chrono::steady_clock::time_point::max();
   };
 
   struct ScanResult {
@@ -56,12 +60,14 @@ class InodeOpener {
 
   std::shared_ptr<const Mount> open_mount(const StageReporter& report_stage);
   std::filesystem::path find_mountpoint();
+  [[nodiscard]] FileDescriptor mount_channel() const;
   FileDescriptor open_through_process(const WorkerTarget& target);
   // Returns an invalid descriptor unless `path` leads to `target`.
   [[nodiscard]] FileDescriptor open_path(const WorkerTarget& target, int directory,
                                          const std::string& path, int flags) const;
 
   dev_t device_number_;
+  int channel_descriptor_;
 
   std::mutex mutex_;  // Guards the next three, and is never held during a system call.
   std::filesystem::path mountpoint_;

@@ -26,8 +26,8 @@ uint32_t read_proc_thread_id() {
 // The daemon bounds the number of running jobs, and so that of the threads.
 class JobDispatcher {
  public:
-  JobDispatcher(dev_t device_number, const std::filesystem::path& mountpoint)
-      : opener_(device_number, mountpoint) {}
+  JobDispatcher(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor)
+      : opener_(device_number, mountpoint, channel_descriptor) {}
 
   [[noreturn]] void run() {
     const FileDescriptor mount_table(::open("/proc/thread-self/mountinfo", O_RDONLY | O_CLOEXEC));
@@ -41,6 +41,7 @@ class JobDispatcher {
         opener_.release_detached_mount();
       }
       if (events[0].revents != 0) {
+        opener_.release_expired_mount();
         may_hold_mount = true;
         start_next_job();
       }
@@ -83,14 +84,14 @@ class JobDispatcher {
 
 }  // namespace
 
-void run_worker(dev_t device_number, const std::filesystem::path& mountpoint) {
+void run_worker(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "rollfs-worker");
   ::mlockall(MCL_CURRENT | MCL_ONFAULT);  // Other nodes wait for the jobs.
   std::jthread dispatcher = start_thread_with_retry([&] {
     // Unlike unshare(2), the seccomp filters of containers permit this call.
     ::close_range(kWorkerLivenessPipe, kWorkerLivenessPipe, CLOSE_RANGE_UNSHARE);
-    JobDispatcher(device_number, mountpoint).run();
+    JobDispatcher(device_number, mountpoint, channel_descriptor).run();
   });
   dispatcher.join();
   ::_exit(EXIT_FAILURE);

@@ -8,7 +8,7 @@
 
 namespace rollfs {
 
-// The process runs as `BINARY mount-worker DEVICE_NUMBER MOUNTPOINT`.
+// The process runs as `BINARY mount-worker DEVICE_NUMBER MOUNTPOINT CHANNEL_DESCRIPTOR`.
 inline constexpr std::string_view kWorkerSubcommand = "mount-worker";
 // It inherits only these two descriptors.
 inline constexpr int kWorkerSocket = STDERR_FILENO + 1;
@@ -17,6 +17,6 @@ inline constexpr int kWorkerSocket = STDERR_FILENO + 1;
 inline constexpr int kWorkerLivenessPipe = kWorkerSocket + 1;
 
 // Executes the jobs of the parent process until that ends.
-[[noreturn]] void run_worker(dev_t device_number, const std::filesystem::path& mountpoint);
+[[noreturn]] void run_worker(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor);
 
 }  // namespace rollfs

@@ -13,9 +13,10 @@ struct WorkerOptions {
   std::filesystem::path executable;  // Must be the binary of the daemon.
   dev_t device_number = 0;
   std::filesystem::path mountpoint;
+  int channel_descriptor = -1;  // Of /dev/fuse, in the daemon.
 };
 
-// It has no descriptor of /dev/fuse, the disk or the network, so a thread that stays blocked on the
+// It keeps no descriptor of /dev/fuse, the disk or the network, so a thread that stays blocked on the
 // mount keeps nothing from the next daemon. It is killed when its daemon ends, and the supervisor
 // then reaps it.
 class WorkerProcess {
