@@ -49,7 +49,8 @@ int main(int argument_count, char** arguments) {
 
   // Each mount has a worker, which is spared the memory of the parser.
   if (argument_count == 5 && arguments[1] == kWorkerSubcommand) {
-    run_worker(parse_integer<dev_t>(arguments[2]).value_or(0), arguments[3], parse_integer<int>(arguments[4]).value_or(-1));
+    run_worker(parse_integer<dev_t>(arguments[2]).value_or(0), arguments[3],
+               parse_integer<int>(arguments[4]).value_or(-1));
   }
 
   CLI::App app("A shared-disk cluster filesystem", "rollfs");

@@ -50,6 +50,8 @@ void AttributeTracker::expect_permissions(const Permissions& permissions, EventN
     permission_change_ = reply;
     has_original_permissions_ = false;
     ++permission_change_count_;
+    has_unlocked_sticky_change_ |=
+        !is_forced && ((permissions_.mode ^ permissions.mode) & S_ISVTX) != 0;
     changed_mode_bits_ |= permissions_.mode ^ permissions.mode;
   }
   permissions_ = permissions;

@@ -67,6 +67,10 @@ class AttributeTracker {
   [[nodiscard]] std::optional<Permissions> get_locked_ownership() const {
     return has_locked_ownership_ ? std::optional(permissions_) : std::nullopt;
   }
+  // True if the mode has the sticky bit, and only SETATTR replies have changed that.
+  [[nodiscard]] bool has_locked_sticky_bit() const {
+    return (permissions_.mode & S_ISVTX) != 0 && !has_unlocked_sticky_change_;
+  }
   // Returns the bits of the mode that have differed between any replies.
   [[nodiscard]] uint32_t get_changed_mode_bits() const { return changed_mode_bits_; }
   [[nodiscard]] uint32_t get_permission_change_count() const { return permission_change_count_; }
@@ -94,6 +98,7 @@ class AttributeTracker {
   bool has_known_ownership_ = false;
   bool changes_ownership_ = false;  // A reply since the kernel last stored the permissions does.
   bool has_locked_ownership_ = false;
+  bool has_unlocked_sticky_change_ = false;
   bool may_inherit_set_id_bits_ = true;
   uint16_t changed_mode_bits_ = 0;
   uint32_t permission_change_count_ = 0;

@@ -108,6 +108,18 @@ bool CallerPermissions::load_credentials() {
   return credentials_ && credentials_->user_id == header_.uid;
 }
 
+std::optional<fuse_in_header> apply_thread_credentials(fuse_in_header header) {
+  const std::string status = read_thread_status(header.pid);
+  const auto read_filesystem_id = [&](std::string_view key, uint32_t& id) {
+    return !(find_status_field(status, key) >> id >> id >> id >> id).fail();
+  };
+  const bool has_address_space = !find_status_field(status, "VmSize").view().empty();
+  return has_address_space && read_filesystem_id("Uid", header.uid) &&
+                 read_filesystem_id("Gid", header.gid)
+             ? std::optional(header)
+             : std::nullopt;
+}
+
 uint32_t get_open_access_mask(uint32_t flags) {
   if ((flags & kExecutionFlag) != 0) {
     return X_OK;

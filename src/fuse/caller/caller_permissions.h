@@ -38,6 +38,11 @@ class CallerPermissions {
   std::optional<ThreadCredentials> credentials_;
 };
 
+// Overlayfs sends its requests with the credentials of its mounter, also those for which the kernel
+// has checked nothing. Returns `header` with the user and the group of its thread, or nothing if
+// that is not visible or is a thread of the kernel.
+std::optional<fuse_in_header> apply_thread_credentials(fuse_in_header header);
+
 // Returns the `access_mask` that an open with `flags` needs.
 uint32_t get_open_access_mask(uint32_t flags);
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <utility>
 
-#include "fuse/caller/process_files.h"
+#include "fuse/caller/file_identity.h"
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
@@ -116,7 +116,8 @@ std::vector<iovec> list_buffers(pid_t thread_id, const Submission& submission, b
 // nothing for another file: the descriptor can also have been replaced since the submission.
 std::optional<uint64_t> find_position(const BlockedTransfer& request, const Path& directory,
                                       uint32_t descriptor) {
-  const CachedStatus file = get_cached_status(directory / "fd" / std::to_string(descriptor));
+  const CachedStatus file =
+      identify_file(directory / "fd" / std::to_string(descriptor), request.device_number);
   std::string label;
   uint64_t position = 0;
   if (file.device == request.device_number && file.inode_number == request.inode_number) {

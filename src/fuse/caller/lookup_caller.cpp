@@ -46,22 +46,20 @@ LookupCaller inspect_lookup_caller(uint32_t thread_id) {
   const auto has_frame = [&](std::string_view part) {
     return stack.find(part) != std::string::npos;
   };
-  const bool refuses_existing_target =
-      call && call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0;
+  LookupCaller caller;
+  if (call && call->number == SYS_renameat2 && (call->arguments[4] & RENAME_NOREPLACE) != 0) {
+    caller = {.refuses_existing_target = true,
+              .source_name = read_last_component(thread_id, call->arguments[1]),
+              .target_name = read_last_component(thread_id, call->arguments[3])};
+  }
   // The stack also shows the renames of io_uring, nfsd and 32-bit programs, which no number does.
   if (has_frame(" fuse_")) {
-    return {.is_renaming = has_frame("rename") && !has_frame(" link_path_walk"),
-            .is_revalidating = has_frame(" fuse_dentry_revalidate"),
-            .refuses_existing_target = refuses_existing_target,
-            .source_name =
-                refuses_existing_target ? read_last_component(thread_id, call->arguments[1]) : ""};
+    caller.is_renaming = has_frame("rename") && !has_frame(" link_path_walk");
+    caller.is_revalidating = has_frame(" fuse_dentry_revalidate");
+  } else if (call && (is_common_path_call(call->number) || is_rename_call(call->number))) {
+    caller.is_renaming = is_rename_call(call->number);
   }
-  if (call && is_common_path_call(call->number)) {
-    return {.is_renaming = false};
-  }
-  return call && is_rename_call(call->number)
-             ? LookupCaller{.is_renaming = true, .refuses_existing_target = refuses_existing_target}
-             : LookupCaller{};
+  return caller;
 }
 
 bool is_opening_by_handle(uint32_t thread_id) {

@@ -12,7 +12,9 @@ struct LookupCaller {
   std::optional<bool> is_renaming;       // The name is the source or the target of a rename.
   std::optional<bool> is_revalidating;   // The kernel only compares the result with a dentry.
   bool refuses_existing_target = false;  // RENAME_NOREPLACE
-  std::string source_name;  // The last component of the source of such a call. Empty if unknown.
+  // The last components of the paths of such a call. Empty if unknown.
+  std::string source_name;
+  std::string target_name;
 };
 
 // Waits until the thread blocks, so the event loop must not call it.

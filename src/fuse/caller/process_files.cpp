@@ -15,6 +15,7 @@
 #include "base/file_descriptor.h"
 #include "base/log.h"
 #include "fuse/caller/fatal_signal.h"
+#include "fuse/caller/file_identity.h"
 
 namespace rollfs {
 
@@ -40,8 +41,9 @@ std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path) 
 
 CachedStatus get_cached_status(const std::filesystem::path& path) {
   struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &status);
-  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, status.stx_size};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO | STATX_SIZE, &status);
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino, status.stx_size,
+          status.stx_blksize, S_ISREG(status.stx_mode)};
 }
 
 std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
@@ -51,19 +53,33 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
   std::vector<FileMapping> mappings;
   std::ifstream lines(process_directory / "maps");
   for (std::string line; std::getline(lines, line);) {
-    const size_t index = line.find(device_field);
-    if (index == std::string::npos || index > line.find('/')) {
+    const std::string_view numbers = std::string_view(line).substr(0, line.find('/'));
+    const bool is_on_device = numbers.find(device_field) != std::string_view::npos;
+    if (!is_on_device && numbers.find("s ") == std::string_view::npos) {
       continue;
     }
-    std::istringstream fields(line.replace(index, device_field.size(), " "));
+    std::istringstream fields(line);
     FileMapping mapping;
     char separator = 0;
     std::string permissions;
+    std::string device_text;
     fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
-        permissions >> mapping.file_offset >> std::dec >> mapping.inode_number >> std::ws;
+        permissions >> mapping.file_offset >> device_text >> std::dec >> mapping.inode_number >>
+        std::ws;
+    mapping.is_shared = permissions.ends_with('s');
+    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
+    if (!is_on_device) {
+      // The directory of a thread has map_files only directly below /proc.
+      const CachedStatus file = identify_file(
+          fmt::format("/proc/{}/map_files/{:x}-{:x}", process_directory.filename().native(),
+                      mapping.begin_address, mapping.end_address),
+          device);
+      if (file.device != device) {
+        continue;
+      }
+      mapping.inode_number = file.inode_number;
+    }
     if (std::getline(fields, mapping.path)) {
-      mapping.is_shared = permissions.ends_with('s');
-      mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
       mappings.push_back(std::move(mapping));
     }
   }

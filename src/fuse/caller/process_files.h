@@ -1,4 +1,4 @@
-// Describes the files that one process has open or mapped, without a request to any filesystem.
+// Describes the files that one process has open or mapped.
 #pragma once
 
 #include <sys/types.h>
@@ -16,6 +16,8 @@ struct CachedStatus {
   dev_t device = 0;
   RecordNumber inode_number = 0;
   uint64_t size = 0;
+  uint32_t block_size = 0;
+  bool is_regular_file = false;
 };
 
 struct FileMapping {
@@ -42,10 +44,11 @@ std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::pa
 
 // Follows the link `path` to a file of a FUSE mount. Returns nothing on failure.
 std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path);
-// Returns zeros on failure.
+// Sends no request to any filesystem. Returns zeros on failure.
 CachedStatus get_cached_status(const std::filesystem::path& path);
 
-// Returns the mappings of files on `device`. `process_directory` is in /proc.
+// Returns the mappings of files on `device`, and the shared ones through an overlay on it (see
+// identify_file()). `process_directory` is that of a process or a thread in /proc.
 //
 // Waits while the process changes its mappings, which can in turn wait for a page fault on this
 // mount. So the event loop must not call it.

@@ -11,7 +11,7 @@
 #include <map>
 
 #include "base/parse.h"
-#include "fuse/caller/process_files.h"
+#include "fuse/caller/file_identity.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
 
@@ -63,7 +63,7 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
                                                     const std::set<RecordNumber>& inode_numbers) {
   std::map<RecordNumber, ProcessFileUse> uses;
   for (const Path& link : list_file_links(directory, process_id)) {
-    const CachedStatus status = get_cached_status(link);
+    const CachedStatus status = identify_file(link, device);
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
       std::string path = std::filesystem::read_symlink(link, error);
@@ -116,7 +116,7 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
 bool has_open_description(pid_t process_id, dev_t device, const std::set<InodeId>& files) {
   const Path directory = Path("/proc") / std::to_string(process_id);
   const auto is_target_link = [&](const Path& link) {
-    const CachedStatus status = get_cached_status(link);
+    const CachedStatus status = identify_file(link, device);
     return status.device == device && std::ranges::any_of(files, [&](InodeId file) {
              return file.number == status.inode_number && is_open_descriptor(link) &&
                     read_fuse_generation(link).value_or(file.generation) == file.generation;

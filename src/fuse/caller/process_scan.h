@@ -26,7 +26,7 @@ struct ProcessFileUse {
 // mapped, or uses as its working directory. Omits the processes that the caller may not trace,
 // and those that remain when `should_stop` returns true.
 //
-// Sends no request to any filesystem, but waits while a process changes its mappings, which can in
+// Waits like identify_file(), and while a process changes its mappings, which can in
 // turn wait for a page fault on this mount. So the event loop must not call it.
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers,

@@ -13,7 +13,8 @@ namespace rollfs {
 
 // Returns a pidfd, which becomes readable when the process has exited. Sets errno on failure.
 FileDescriptor open_process(pid_t process_id);
-// Duplicates `descriptor` of another process, which needs the right to trace it. Sets errno likewise.
+// Duplicates `descriptor` of another process, which needs the right to trace it. Sets errno
+// likewise.
 FileDescriptor copy_descriptor(pid_t process_id, int descriptor);
 
 // Describes the `status` of waitpid(), as in "exited with status 1".

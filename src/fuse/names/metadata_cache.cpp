@@ -14,6 +14,7 @@ namespace {
 // supervisor invalidates the attributes when the lease expires.
 constexpr Duration kLeaseMargin = 250ms;
 constexpr Duration kInvalidationRetryDelay = 500us;
+constexpr Duration kUnblockingPollInterval = 1ms;
 
 // For a LOOKUP or a CREATE.
 std::string_view get_entry_name(const Request& request) {
@@ -62,10 +63,21 @@ Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
   if (phase == CallPhase::kDirectoryChange) {
     co_return;  // The end of either block needs the lock that this thread holds.
   }
-  co_await names_.wait_until_unblocked(request.header.nodeid);
+  const KernelInodeId directory = request.header.nodeid;
   if (!request.worker_job) {
+    co_await names_.wait_until_unblocked(directory);
     co_await pins_.wait_until_unblocked(request, phase);
+    co_return;
   }
+  // The holder of that lock can be waiting for the job.
+  while (names_.is_blocked(directory) && may_resume_timeout(directory)) {
+    co_await sleep_for(loop_, kUnblockingPollInterval);
+  }
+}
+
+bool KernelMetadataCache::may_resume_timeout(KernelInodeId inode) {
+  const MetadataState& state = get_state(inode);
+  return state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry;
 }
 
 DirectoryUsage& KernelMetadataCache::get_usage(KernelInodeId directory) {
@@ -177,9 +189,11 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
     state.attributes.record_reply(*attributes, replies_.get_next_event(),
                                   request.header.opcode == FUSE_SETATTR);
     if (is_blocked(inode)) {
-      // The kernel must not store the reply, which would let a path walk omit its GETATTR.
+      // No path walk may omit its GETATTR. See defer_storing().
       reply.max_attribute_duration = 0s;
-      channel_.invalidate_attributes(inode);
+      if (!request.worker_job || may_resume_timeout(inode)) {
+        channel_.invalidate_attributes(inode);
+      }
     } else if (reply.has_outdated_size) {
       reply.max_attribute_duration = 0s;
       discard_attributes(inode);  // See ReplySizeGuard.
@@ -199,7 +213,7 @@ void KernelMetadataCache::defer_storing(const Request& request, const Reply& rep
   if (reply.has_smaller_size || !state.attributes.has_stored_permissions()) {
     state.attribute_expiry = {};  // The kernel needs these for appends and permission checks.
   } else if (request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
-             (state.pending_timeout_count > 0 || loop_.get_time() < state.attribute_expiry)) {
+             may_resume_timeout(inode)) {
     discard_attributes(inode);
   }
 }

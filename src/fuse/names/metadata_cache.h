@@ -93,6 +93,8 @@ class KernelMetadataCache {
   DirectoryUsage& get_usage(KernelInodeId directory);
 
   void record_attributes(const Request& request, Reply& reply, KernelInodeId inode);
+  // True if the kernel would resume the timeout of an earlier reply while it stores the next one.
+  bool may_resume_timeout(KernelInodeId inode);
   void discard_attributes(KernelInodeId inode);
   void defer_storing(const Request& request, const Reply& reply, KernelInodeId inode);
   Duration compute_max_timeout(TimePoint lease_expiry);

@@ -132,9 +132,16 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     resolved_names_.displace_name(name);
     co_return CO_TRY(add_substitute(request, file));
   }
+  // The record of a retry can be that of an earlier call, so only the arguments identify the
+  // target. ENOENT would be false for the source, and the EEXIST after a substitute can be for the
+  // target.
+  const bool has_unknown_role = caller.refuses_existing_target &&
+                                caller.source_name == caller.target_name &&
+                                retries_.is_retried_target(thread_id, name);
   const bool is_second_conflict =
-      !is_directory && (caller.is_renaming || keeps_names ? retries_.expects_lookups(thread_id)
-                                                          : retries_.is_retrying(thread_id, name));
+      !is_directory && !has_unknown_role &&
+      (caller.is_renaming || keeps_names ? retries_.expects_lookups(thread_id)
+                                         : retries_.is_retrying(thread_id, name));
   // The source of the rename is in one of these.
   std::set<KernelInodeId> parents = {resolved_names_.find_previous_parent(thread_id, name)};
   for (const Name& other : other_names) {
@@ -150,10 +157,8 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   // The kernel retries only once. With a substitute or an absent target it sends the RENAME, which
   // uses the names.
   if (is_second_conflict) {
-    const bool needs_absent_target =
-        caller.refuses_existing_target && retries_.is_retried_target(thread_id, name);
     retries_.end_retry(thread_id);
-    if (needs_absent_target) {
+    if (name.text == caller.target_name && name.text != caller.source_name) {
       resolved_names_.record_lookup(thread_id, name, 0);
       co_return make_error(ENOENT);
     }

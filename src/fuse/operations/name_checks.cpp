@@ -48,7 +48,10 @@ Result<> NameChecker::check_sticky_removal(const CheckedName& checked, const Per
   if (is_capable.value_or(header_.uid == 0)) {
     return {};
   }
-  if (is_capable.has_value() || checked.kernel_check != KernelCheck::kValid) {
+  // Overlayfs replaces a whiteout with the user ID of its caller and the capabilities of its
+  // mounter.
+  const bool is_whiteout = file.mode == S_IFCHR;
+  if ((is_capable.has_value() && !is_whiteout) || checked.kernel_check != KernelCheck::kValid) {
     return make_error(is_capable.has_value() ? EPERM : ESTALE);
   }
   // The kernel has permitted the call for the owner that it has stored.

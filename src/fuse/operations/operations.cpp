@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fs/snapshot/snapshot_id.h"
+#include "fuse/caller/file_identity.h"
 #include "fuse/protocol/file_handle.h"
 #include "runtime/continuation.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 // The st_blksize of every file. Each read() and write() is a request, so stdio should batch them.
 constexpr uint32_t kPreferredTransferSize = 64 * kKiB;
+static_assert(kPreferredTransferSize >= kMinReportedBlockSize);
 constexpr uint64_t kStatBlockSize = 512;
 
 }  // namespace

@@ -220,6 +220,7 @@ class Operations {
   Task<Result<Reply>> set_xattr(Request& request);
   Task<Result<Reply>> remove_xattr(Request& request);
   Task<Result<Reply>> change_xattr(const Request& request, XattrChange change);
+  Task<Result<>> store_changed_mode(KernelInodeId inode, InodeId id);
 
   // operations.cpp
   // Executes the operation `Execute` after any update of the access time.

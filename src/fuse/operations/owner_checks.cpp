@@ -45,15 +45,29 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
 
 Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const Permissions& file) {
   const bool is_sticky_directory = S_ISDIR(file.mode) && (file.mode & S_ISVTX) != 0;
-  const bool is_seal = name == kSealXattr;  // The kernel checks nothing for it.
-  if (is_seal || (!is_acl_name(name) && may_miss_sticky_bit_)) {
-    has_known_ownership_ = is_checked_under_lock_ = false;
+  if (name == kSealXattr) {
+    return may_seal(file) ? Result<uint32_t>(0) : make_error(get_refusal_code(EPERM));
   }
-  if ((is_seal || is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
+  if (!is_acl_name(name) && may_miss_sticky_bit_) {
+    distrust_kernel_check();
+  }
+  if ((is_acl_name(name) || (name.starts_with("user.") && is_sticky_directory)) &&
       !may_act_as_owner(file)) {
     return make_error(get_refusal_code(EPERM));
   }
   return name == kAccessAclXattr && (file.mode & S_ISGID) != 0 ? get_forbidden_bits(file) : 0;
+}
+
+// The kernel checks nothing for a seal. Without its thread, user ID 0 can be any user of an
+// overlay.
+bool OwnerChecker::may_seal(const Permissions& file) {
+  distrust_kernel_check();
+  const std::optional<fuse_in_header> thread = apply_thread_credentials(header_);
+  if (!thread) {
+    return header_.uid != 0 && may_act_as_owner(file);
+  }
+  return thread->uid == file.user_id ||
+         (CallerPermissions(*thread).may_act_as_owner(file) == true && may_act_as_owner(file));
 }
 
 // A caller with unknown credentials is privileged if the kernel has checked its capabilities
@@ -63,7 +77,7 @@ bool OwnerChecker::resolve_privilege(std::optional<bool> is_privileged, const Pe
   const bool may_have_checked_owner =
       is_checked_under_lock_ &&
       (reported_permissions_.mode == 0 || reported_permissions_.has_same_ownership(file));
-  if (is_privileged || (user_id_ != 0 && !may_have_checked_owner)) {
+  if (is_privileged || (header_.uid != 0 && !may_have_checked_owner)) {
     return is_privileged == true;
   }
   needs_kernel_check_ = !locked_ownership_ || !locked_ownership_->has_same_ownership(file);
@@ -92,7 +106,7 @@ bool OwnerChecker::may_change_ownership(const fuse_setattr_in& input, const Perm
   const bool keeps_user = (input.valid & FATTR_UID) == 0 || input.uid == file.user_id;
   const bool keeps_group = (input.valid & FATTR_GID) == 0 || input.gid == file.group_id;
   return is_kernel_check_valid(file) ||
-         (user_id_ == file.user_id && keeps_user &&
+         (header_.uid == file.user_id && keeps_user &&
           (keeps_group || is_in_group(input.gid, file))) ||
          has_capability(CAP_CHOWN, file);
 }

@@ -13,14 +13,13 @@ namespace rollfs {
 class OwnerChecker {
  public:
   OwnerChecker(const fuse_in_header& header, const AttributeTracker& tracker)
-      : user_id_(header.uid),
+      : header_(header),
         caller_(header),
         reported_permissions_(tracker.get_permissions()),
         locked_ownership_(tracker.get_locked_ownership()),
         has_known_ownership_(tracker.has_known_ownership()),
         is_checked_under_lock_(header.opcode != FUSE_LINK),
-        may_miss_sticky_bit_(
-            ((~reported_permissions_.mode | tracker.get_changed_mode_bits()) & S_ISVTX) != 0) {}
+        may_miss_sticky_bit_(!tracker.has_locked_sticky_bit()) {}
 
   // As setattr_prepare() in the kernel.
   Result<uint32_t> check_attribute_change(const fuse_setattr_in& input, const Permissions& file);
@@ -36,6 +35,7 @@ class OwnerChecker {
   }
 
  private:
+  bool may_seal(const Permissions& file);
   bool resolve_privilege(std::optional<bool> is_privileged, const Permissions& file);
   // True if the kernel has certainly checked the owner and the group of `file`.
   [[nodiscard]] bool is_kernel_check_valid(const Permissions& file) const;
@@ -44,7 +44,7 @@ class OwnerChecker {
   bool is_in_group(uint32_t group_id, const Permissions& file);
   Result<uint32_t> get_forbidden_bits(const Permissions& file);
 
-  uint32_t user_id_;
+  fuse_in_header header_;
   CallerPermissions caller_;
   Permissions reported_permissions_;  // Of the last reply.
   std::optional<Permissions> locked_ownership_;

@@ -187,10 +187,26 @@ Task<Result<Reply>> Operations::change_xattr(const Request& request, XattrChange
   if (change.name == kSealXattr) {
     const SealState state = CO_TRY(parse_seal_state(change.value));
     CO_TRY(co_await filesystem_.change_seal(id, {state, change.check_owner, change.receipt}));
-  } else {
-    CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
+    co_return Reply{};
+  }
+  const bool may_change_mode = change.name == kAccessAclXattr && change.value;
+  CO_TRY(co_await filesystem_.change_xattr(id, std::move(change)));
+  if (may_change_mode) {
+    CO_TRY(co_await store_changed_mode(request.header.nodeid, id));
   }
   co_return Reply{};
+}
+
+// The kernel only expires its attributes after the reply. Overlayfs then copies the stored mode,
+// and checks every later call against that copy.
+Task<Result<>> Operations::store_changed_mode(KernelInodeId inode, InodeId id) {
+  const Permissions permissions = CO_TRY(co_await filesystem_.read_access_rules(id)).permissions;
+  if (const AttributeTracker& tracker = get_tracker(inode);
+      tracker.get_permissions() != permissions || !tracker.has_stored_permissions()) {
+    metadata_cache_.expect_permissions(inode, permissions);
+    co_await permissions_.store_permissions(inode);
+  }
+  co_return {};
 }
 
 }  // namespace rollfs

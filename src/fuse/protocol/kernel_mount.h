@@ -22,8 +22,8 @@ struct KernelMountOptions {
 Result<> check_not_mounted(const std::filesystem::path& mountpoint);
 // Mounts the filesystem of the open /dev/fuse `device`, which may have one already. Requires root.
 Result<> mount_connection(int device, const KernelMountOptions& options);
-// Returns the root of a new mount of that filesystem, which is in no mount namespace. Requires root,
-// and waits while the kernel writes the filesystem back.
+// Returns the root of a new mount of that filesystem, which is in no mount namespace. Requires
+// root, and waits while the kernel writes the filesystem back.
 FileDescriptor mount_detached(int device);
 
 // A mount of type fuse.rollfs. Destruction only closes this process's descriptors.

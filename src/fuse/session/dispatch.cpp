@@ -1,4 +1,5 @@
 // Reads requests, and handles those that need no filesystem.
+#include "fuse/caller/file_identity.h"
 #include "fuse/protocol/file_handle.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"
@@ -50,7 +51,10 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
     return {};
   }
   mount_worker_.identify_request(*request);
-  if (mount_worker_.try_answer_request(*request)) {
+  if (mount_worker_.try_answer_request(*request) ||
+      (opcode == FUSE_GETXATTR &&
+       try_answer_identity_request(channel_, *request, options_.device_number,
+                                   table_.get_inode(request->header.nodeid).id.number))) {
     requests_.erase(request);
     return {};
   }

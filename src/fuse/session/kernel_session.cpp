@@ -22,7 +22,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       workers_(reactor,
                options_.isolates_workers ? std::optional(channel.get_descriptor()) : std::nullopt),
       mount_worker_(reactor, channel, table_,
-                    {options_.worker_executable, options_.device_number, options_.mountpoint, channel.get_descriptor()}),
+                    {options_.worker_executable, options_.device_number, options_.mountpoint,
+                     channel.get_descriptor()}),
       pages_(
           loop_, channel, workers_, shared_state.inodes_with_pages,
           [this](KernelInodeId inode) {

@@ -124,7 +124,8 @@ void InodeOpener::release_expired_mount() {
   }
 }
 
-// The descriptors of the result are invalid if this process neither sees a mountpoint nor may mount.
+// The descriptors of the result are invalid if this process neither sees a mountpoint nor may
+// mount.
 std::shared_ptr<const InodeOpener::Mount> InodeOpener::open_mount(
     const StageReporter& report_stage) {
   if (const std::scoped_lock lock(mutex_); detached_mount_) {
@@ -175,8 +176,9 @@ std::filesystem::path InodeOpener::find_mountpoint() {
   return {};
 }
 
-// After umount(2), the filesystem can still be in use through another mount namespace, an overlay or
-// an open file. Unlike a copy of a mountpoint, this waits for the kernel's lock on the superblock.
+// After umount(2), the filesystem can still be in use through another mount namespace, an overlay
+// or an open file. Unlike a copy of a mountpoint, this waits for the kernel's lock on the
+// superblock.
 FileDescriptor InodeOpener::mount_channel() const {
   const FileDescriptor channel = copy_descriptor(::getppid(), channel_descriptor_);
   return channel.is_valid() ? mount_detached(channel.get()) : FileDescriptor();

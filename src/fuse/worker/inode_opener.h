@@ -25,9 +25,12 @@ FileDescriptor reopen_file(int descriptor, const StageReporter& report_stage);
 // Thread-safe. Only `path` in a WorkerTarget causes requests that can wait.
 class InodeOpener {
  public:
-  // The mount can leave `mountpoint`. `channel_descriptor` is that of /dev/fuse in the parent process.
+  // The mount can leave `mountpoint`. `channel_descriptor` is that of /dev/fuse in the parent
+  // process.
   InodeOpener(dev_t device_number, std::filesystem::path mountpoint, int channel_descriptor = -1)
-      : device_number_(device_number), channel_descriptor_(channel_descriptor), mountpoint_(std::move(mountpoint)) {}
+      : device_number_(device_number),
+        channel_descriptor_(channel_descriptor),
+        mountpoint_(std::move(mountpoint)) {}
 
   // Tries the descriptor of a running job, the handle, the path, and the descriptors of other
   // processes. Returns null if all fail.

@@ -26,7 +26,8 @@ uint32_t read_proc_thread_id() {
 // The daemon bounds the number of running jobs, and so that of the threads.
 class JobDispatcher {
  public:
-  JobDispatcher(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor)
+  JobDispatcher(dev_t device_number, const std::filesystem::path& mountpoint,
+                int channel_descriptor)
       : opener_(device_number, mountpoint, channel_descriptor) {}
 
   [[noreturn]] void run() {
@@ -84,7 +85,8 @@ class JobDispatcher {
 
 }  // namespace
 
-void run_worker(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor) {
+void run_worker(dev_t device_number, const std::filesystem::path& mountpoint,
+                int channel_descriptor) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "rollfs-worker");
   ::mlockall(MCL_CURRENT | MCL_ONFAULT);  // Other nodes wait for the jobs.

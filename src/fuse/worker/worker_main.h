@@ -17,6 +17,7 @@ inline constexpr int kWorkerSocket = STDERR_FILENO + 1;
 inline constexpr int kWorkerLivenessPipe = kWorkerSocket + 1;
 
 // Executes the jobs of the parent process until that ends.
-[[noreturn]] void run_worker(dev_t device_number, const std::filesystem::path& mountpoint, int channel_descriptor);
+[[noreturn]] void run_worker(dev_t device_number, const std::filesystem::path& mountpoint,
+                             int channel_descriptor);
 
 }  // namespace rollfs

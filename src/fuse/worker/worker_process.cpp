@@ -45,7 +45,8 @@ Result<> WorkerProcess::spawn_process(const WorkerOptions& options, int socket, 
     ::posix_spawn_file_actions_addopen(&actions, stream, "/dev/null", O_RDWR, 0);
   }
   std::array<std::string, 5> arguments{program_invocation_name, std::string(kWorkerSubcommand),
-                                       std::to_string(options.device_number), options.mountpoint, std::to_string(options.channel_descriptor)};
+                                       std::to_string(options.device_number), options.mountpoint,
+                                       std::to_string(options.channel_descriptor)};
   std::array<char*, arguments.size() + 1> pointers{};
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });

@@ -16,9 +16,9 @@ struct WorkerOptions {
   int channel_descriptor = -1;  // Of /dev/fuse, in the daemon.
 };
 
-// It keeps no descriptor of /dev/fuse, the disk or the network, so a thread that stays blocked on the
-// mount keeps nothing from the next daemon. It is killed when its daemon ends, and the supervisor
-// then reaps it.
+// It keeps no descriptor of /dev/fuse, the disk or the network, so a thread that stays blocked on
+// the mount keeps nothing from the next daemon. It is killed when its daemon ends, and the
+// supervisor then reaps it.
 class WorkerProcess {
  public:
   // The calling thread must outlive the result.

@@ -5,30 +5,14 @@ second` and `rm first` there, and then reads and removes `second`. --control omi
 """
 
 import os
-import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from fault_cluster import Cluster, exit_with_verdict
+from overlay import mount_overlay
 
 IS_CONTROL = "--control" in sys.argv
-
-
-@contextmanager
-def mount_overlay(root: str) -> Iterator[str]:
-    for name in ("lower", "upper", "work"):
-        os.makedirs(f"{root}/{name}", exist_ok=True)
-    options = f"lowerdir={root}/lower,upperdir={root}/upper,workdir={root}/work"
-    with tempfile.TemporaryDirectory() as merged:
-        subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", merged], check=True)
-        try:
-            yield merged
-        finally:
-            subprocess.run(["umount", merged], check=True)
 
 
 def main() -> int:

@@ -5,45 +5,13 @@ which must clear both bits. Root renames a lower file with mode 4755, whose copy
 bit. --control makes both calls on the lower directory, without the overlay.
 """
 
-import os
-import subprocess
 import sys
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from fault_cluster import Cluster, exit_with_verdict
+from overlay import mount_overlay, run_as_user
 
 IS_CONTROL = "--control" in sys.argv
-USER_ID = 1001
-
-
-@contextmanager
-def mount_overlay(root: str) -> Iterator[str]:
-    for name in ("lower", "upper", "work"):
-        os.makedirs(f"{root}/{name}", exist_ok=True)
-    options = f"lowerdir={root}/lower,upperdir={root}/upper,workdir={root}/work"
-    with tempfile.TemporaryDirectory() as merged:
-        subprocess.run(["mount", "-t", "overlay", "-o", options, "overlay", merged], check=True)
-        try:
-            yield merged
-        finally:
-            subprocess.run(["umount", merged], check=True)
-
-
-def run_as_user(directory: str, *command: str) -> str:
-    """Returns the standard error of `command`, or "success"."""
-    result = subprocess.run(
-        command,
-        cwd=directory,
-        user=USER_ID,
-        group=USER_ID,
-        extra_groups=[],
-        capture_output=True,
-        text=True,
-    )
-    return result.stderr.strip() if result.returncode else "success"
 
 
 def main() -> int:

@@ -1,0 +1,17 @@
+# A removed name could not be created again in a sticky directory of an overlay
+
+**Found by:** An independent tester, a model.
+
+**Symptom:** `touch` gave `EPERM`. In a user namespace, the copy-up of a sticky directory did too.
+
+**Cause:** Overlayfs replaces the whiteout with the caller's user ID and the mounter's capabilities, and the daemon took
+those of the thread from `/proc`. For a `user.` attribute, it distrusted the kernel's check after any change of the
+sticky bit.
+
+**Fix:** For a whiteout, the kernel's check counts if it has seen the current owners. For other files `/proc` still
+decides, because the kernel may have checked a file that another node has since replaced. A sticky bit that a SETATTR
+has set is stored under the lock that `setxattr` takes, so the kernel's check counts then.
+
+**Cost:** None.
+
+**Test:** `regressions/permissions/overlay_sticky_whiteout_eperm.py`.
