@@ -93,6 +93,11 @@ Result<> convert_volume(const std::string& mountpoint) {
     if (!status) {
       continue;
     }
+    // Makes every member learn of the end now, instead of at its next poll.
+    if (status->at("conversion_percent").is_null()) {
+      std::ignore =
+          call_daemon(mountpoint, {{"command", kEnableFormat2Command}}, kClusterCommandTimeout);
+    }
     if (const std::string description = describe_disk_format(*status);
         description != std::exchange(last_description, description)) {
       fmt::print("disk format: {}\n", description);

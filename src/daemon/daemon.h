@@ -38,10 +38,9 @@ class Daemon {
   Result<> create_control_server(FileDescriptor listener);
   // From now on another daemon can continue the mount after a crash. run() calls it too.
   void enable_restart();
-  // For a successor before the commit: enables its restart, and keeps that of the predecessor.
+  // For a successor before the commit: these enable its restart, and keep that of the predecessor.
+  Result<> map_spare_copy();
   void publish_spare_copy();
-  // Ends that for good, unless `step` fails. `step` lets another daemon serve.
-  Result<> run_without_restart(const std::function<Result<>()>& step);
 
   [[nodiscard]] const DaemonContext& get_context() const { return context_; }
   [[nodiscard]] const DaemonConfiguration& get_configuration() const { return configuration_; }

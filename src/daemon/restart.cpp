@@ -12,6 +12,7 @@ constexpr Duration kExitPollInterval = 10ms;
 // Exceeds a rejoin, which ends the wait of a blocked thread without any error.
 constexpr Duration kExitTimeout = 10s;
 constexpr Duration kListenerRetryDelay = 1s;
+constexpr SnapshotSection kStartPathSection{"daemon.start_path"};
 
 // The control socket is in the same descriptor table as the port and the claim of the disk.
 bool may_hold_descriptors(const std::filesystem::path& mountpoint) {
@@ -28,20 +29,28 @@ uint32_t Daemon::find_recovery_copy(const DaemonContext& context) {
 
 void Daemon::enable_restart() { publish_state(context_.shared_state.daemon.load().handover_count); }
 
-void Daemon::publish_spare_copy() {
-  if (!recovery_memory_) {
-    return;
+// Only one copy is mapped at a time, because of RLIMIT_AS.
+Result<> Daemon::map_spare_copy() {
+  if (std::exchange(recovery_memory_, nullptr) == nullptr) {
+    return {};
   }
   Result<RecoveryMemory::Pointer> spare_copy =
       RecoveryMemory::map_file(context_.shared_state_descriptor, 1 - find_recovery_copy(context_));
   if (!spare_copy) {
-    log_warning("a crash at the commit of the upgrade will end the mount: {}",
-                spare_copy.error().to_string());
-    return;
+    return add_context(spare_copy.error(),
+                       "the mount would not survive a crash during the upgrade; raise the limit of "
+                       "the daemon and of its supervisor with prlimit(1)");
   }
-  (*spare_copy)->last_request_id = recovery_memory_->last_request_id;
   recovery_memory_ = std::move(*spare_copy);
-  publish_state(context_.shared_state.daemon.load().handover_count + 1);
+  return {};
+}
+
+void Daemon::publish_spare_copy() {
+  if (recovery_memory_) {
+    recovery_memory_->last_request_id = RecoveryMemory::read_last_request_id(
+        context_.shared_state_descriptor, find_recovery_copy(context_));
+    publish_state(context_.shared_state.daemon.load().handover_count + 1);
+  }
 }
 
 void Daemon::publish_state(uint32_t handover_count) {
@@ -68,20 +77,9 @@ Result<> Daemon::store_description(const DaemonConfiguration& configuration) {
   writer.write(configuration, node_->get_status().volume_id.value());
   const SnapshotIdentity identity = node_->get_snapshot_identity();
   writer.write(identity.epoch, identity.digest);
+  writer.save_component(kStartPathSection, *remote_upgrade_);
   session_->describe_connection(writer);
   return recovery_memory_->store_description(writer.take_snapshot().value().bytes);
-}
-
-Result<> Daemon::run_without_restart(const std::function<Result<>()>& step) {
-  if (!recovery_memory_) {
-    return step();
-  }
-  const uint64_t validity_tag = recovery_memory_->validity_tag.exchange(0);
-  Result<> result = step();
-  if (!result) {
-    recovery_memory_->validity_tag = validity_tag;
-  }
-  return result;
 }
 
 Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonRestart& restart) {
@@ -102,6 +100,7 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
     return make_error(ENOMEM, "cannot map the state of the crashed daemon");
   }
   daemon->crashed_process_ids_ = restart.crashed_process_ids;
+  reader.restore_component(kStartPathSection, *daemon->remote_upgrade_);
   daemon->is_state_published_ = true;
   context.report_ready();
   daemon->session_->recover_state(*daemon->recovery_memory_, reader);

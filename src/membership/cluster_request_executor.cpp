@@ -78,8 +78,17 @@ Task<Result<>> ClusterRequestExecutor::execute(const ForgetRequest& request) {
   return submit_edit([request](View& next) { return forget_node(next, request.node_name); });
 }
 
-Task<Result<>> ClusterRequestExecutor::execute(const SoftwareDeclaration& declaration) {
-  return submit_edit([declaration](View& next) { return declare_software(next, declaration); });
+// The previous daemon of the member has exited, so a refusal alone would leave it in the cluster.
+Task<Result<>> ClusterRequestExecutor::execute(SoftwareDeclaration declaration) {
+  const Result<> release =
+      check_release(fmt::format("node {}", declaration.id.slot), declaration.software_version);
+  if (!release) {
+    log_warning("{}", release.error().to_string());
+    CO_TRY(co_await execute(EvictionRequest{declaration.id}));
+    co_return release;
+  }
+  const Edit edit = [declaration](View& next) { return declare_software(next, declaration); };
+  co_return co_await submit_edit(edit);
 }
 
 Task<Result<>> ClusterRequestExecutor::execute(EvictionRequest request) {

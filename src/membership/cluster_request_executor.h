@@ -44,7 +44,7 @@ class ClusterRequestExecutor {
   Task<Result<>> execute(VersionChangeRequest request);
   Task<Result<>> execute(const ForgetRequest& request);
   Task<Result<>> execute(EvictionRequest request);
-  Task<Result<>> execute(const SoftwareDeclaration& declaration);
+  Task<Result<>> execute(SoftwareDeclaration declaration);
 
   EventLoop& loop_;
   LocalMember& member_;

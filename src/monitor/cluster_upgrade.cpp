@@ -1,5 +1,8 @@
 #include "monitor/cluster_upgrade.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
 #include <thread>
 
 #include "monitor/cluster_query.h"
@@ -74,16 +77,18 @@ Result<Json> wait_for_healthy_status(const std::filesystem::path& mountpoint) {
 }
 
 // A live upgrade keeps the incarnation, but the restart after a crash does not.
-Result<> check_incarnation(const Json& status, const Json& member) {
-  const bool is_member = std::ranges::any_of(status.at("members"), [&](const Json& other) {
-    return other.at("node_id") == member.at("node_id") &&
-           other.at("incarnation") == member.at("incarnation");
-  });
-  return is_member ? Result<>()
-                   : make_error(EIO, "it has crashed or left the cluster; its log says why");
+Result<Json> find_incarnation(const Json& status, const Json& member) {
+  for (const Json& other : status.at("members")) {
+    if (other.at("node_id") == member.at("node_id") &&
+        other.at("incarnation") == member.at("incarnation")) {
+      return other;
+    }
+  }
+  return make_error(EIO, "it has crashed or left the cluster; its log says why");
 }
 
-// Returns the state of the new daemon. A query can fail while the mount is handed over.
+// Returns the state of the new daemon. A query can fail while the mount is handed over, and release
+// 1.2.1 answers none.
 Result<Json> wait_for_successor(const std::filesystem::path& mountpoint,
                                 const ClusterQuery& cluster, const Json& member) {
   const TimePoint deadline = SystemClock().get_time() + kNodeUpgradeTimeout;
@@ -92,7 +97,11 @@ Result<Json> wait_for_successor(const std::filesystem::path& mountpoint,
     Result<Json> state = cluster.query_member(member.at("node_id"), {{"name", kUpgradeStateQuery}});
     if (!state) {
       if (const Result<Json> status = request_status(mountpoint)) {
-        TRY(check_incarnation(*status, member));
+        Json entry = TRY(find_incarnation(*status, member));
+        if (entry.at("software_version") != member.at("software_version")) {
+          entry["binary"] = member.at("binary");
+          return entry;
+        }
       }
     } else if (!state->at("error").is_null()) {
       return make_error(EIO, "{}", format_cell(state->at("error")));
@@ -106,12 +115,12 @@ Result<Json> wait_for_successor(const std::filesystem::path& mountpoint,
 Result<Json> upgrade_member(const std::filesystem::path& mountpoint, const ClusterQuery& cluster,
                             const Json& member) {
   const Json status_before = TRY(wait_for_healthy_status(mountpoint));
-  TRY(check_incarnation(status_before, member));
+  TRY(find_incarnation(status_before, member));
   TRY(cluster.query_member(member.at("node_id"), {{"name", kStartUpgradeQuery}}));
   Json state = TRY(wait_for_successor(mountpoint, cluster, member));
   std::this_thread::sleep_for(kObservationTime);
   const Json status_after = TRY(wait_for_healthy_status(mountpoint));
-  TRY(check_incarnation(status_after, member));
+  TRY(find_incarnation(status_after, member));
   return state;
 }
 
@@ -122,6 +131,7 @@ Result<> upgrade_cluster(const std::filesystem::path& mountpoint,
   ClusterQuery cluster = TRY(ClusterQuery::create(mountpoint));
   const Json status = TRY(request_status(mountpoint));
   const std::vector<Json> members = TRY(survey_members(cluster, status));
+  std::set<std::string> releases;
   for (const Json& member : members) {
     const bool is_current = member.at("is_current");
     const Result<Json> state =
@@ -138,6 +148,14 @@ Result<> upgrade_cluster(const std::filesystem::path& mountpoint,
                      {"software_version", state->at("software_version")},
                      {"was_upgraded", !is_current}},
                     members.size());
+    releases.insert(format_cell(state->at("software_version")));
+  }
+  // After a crash, a daemon of release 1.3.0 can report the target of a symbolic link as its path.
+  if (releases.size() > 1) {
+    return make_error(EAGAIN,
+                      "the members now run the releases {}; install the same one on every node, "
+                      "or run `rollfs upgrade node --binary` where the path is outdated",
+                      fmt::join(releases, ", "));
   }
   return {};
 }

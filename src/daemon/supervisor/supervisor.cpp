@@ -383,6 +383,9 @@ Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& cal
   FileDescriptor fork_socket;
   reader.read_section(kForkSocketSection, [&] { fork_socket = reader.read_descriptor(); });
   TRY(reader.check_complete());
+  if (!fork_socket.is_valid()) {  // Under a supervisor of release 1.2.1, the daemon has its own.
+    fork_socket = duplicate_fork_socket(state->daemon.load().process_id).value_or(FileDescriptor());
+  }
   // The kernel has named the process after the link in /proc.
   ::prctl(PR_SET_NAME, program_invocation_short_name);
   state->supervisor_handover_count = header.handover_count;

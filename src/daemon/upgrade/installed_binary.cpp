@@ -13,21 +13,6 @@ constexpr const char* kRunningBinary = "/proc/self/exe";
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 constexpr int kMaxSymlinkDepth = 8;
 
-// The argument of execve() keeps symbolic links, and does not follow a rename of the old file. It
-// is useless if it is relative, or if it is the link in /proc that a supervisor has executed.
-std::filesystem::path get_start_path() {
-  const std::string_view argument = std::bit_cast<const char*>(::getauxval(AT_EXECFN));
-  if (argument.starts_with('/') && !argument.starts_with("/proc/")) {
-    return argument;
-  }
-  std::error_code error;
-  std::string path = std::filesystem::read_symlink(kRunningBinary, error);
-  if (path.ends_with(kDeletedSuffix)) {
-    path.resize(path.size() - kDeletedSuffix.size());
-  }
-  return path;
-}
-
 // Checks each component of the absolute `path`, and the targets of its symbolic links.
 Result<> check_path_ownership(const std::filesystem::path& path, int symlink_depth) {
   if (symlink_depth > kMaxSymlinkDepth) {
@@ -59,8 +44,22 @@ Result<> check_path_ownership(const std::filesystem::path& path, int symlink_dep
 
 }  // namespace
 
-Result<InstalledBinary> find_installed_binary() {
-  const std::filesystem::path path = get_start_path();
+// The argument of execve() keeps symbolic links, and does not follow a rename of the old file. It
+// is useless if it is relative, or if it is the link in /proc that a supervisor has executed.
+std::filesystem::path get_start_path() {
+  const std::string_view argument = std::bit_cast<const char*>(::getauxval(AT_EXECFN));
+  if (argument.starts_with('/') && !argument.starts_with("/proc/")) {
+    return argument;
+  }
+  std::error_code error;
+  std::string path = std::filesystem::read_symlink(kRunningBinary, error);
+  if (path.ends_with(kDeletedSuffix)) {
+    path.resize(path.size() - kDeletedSuffix.size());
+  }
+  return path;
+}
+
+Result<InstalledBinary> find_installed_binary(const std::filesystem::path& path) {
   TRY(check_path_ownership(path, /*symlink_depth=*/0));
   std::error_code error;
   return InstalledBinary{path, std::filesystem::equivalent(path, kRunningBinary, error)};

@@ -26,13 +26,17 @@ constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kClientTimeout = 1s;
 constexpr Duration kClientPollInterval = 1ms;
 
-// An attempt is abandoned if the node is not suspended in this time, which doubles after every few
-// attempts so that a node with slow requests is upgraded too.
+// An attempt is abandoned if the running requests do not finish in this time. After the short
+// attempts it doubles each time, so that a node with slow requests is upgraded too.
 constexpr Duration kMinDrainTimeout = 75ms;
-constexpr Duration kMaxDrainTimeout = 1200ms;
-constexpr uint32_t kAttemptsPerDrainTimeout = 8;
+// The node serves its locks meanwhile. Below the time after which it counts as stuck.
+constexpr Duration kMaxDrainTimeout = 10s;
+constexpr uint32_t kShortAttemptCount = 16;
+// For the suspension of the node, which follows the drain.
+constexpr Duration kMaxSuspensionTimeout = 1200ms;
 // The node serves for this many drain timeouts between two attempts.
 constexpr int kRetryDelayFactor = 3;
+constexpr Duration kMaxRetryDelay = 2s;
 
 // Estimates, with a margin for growth.
 constexpr size_t kEncodedSizePerInode = 128;
@@ -84,8 +88,9 @@ class Predecessor {
       }
       count_probe("fuse.handover_retried");
       log_info("the upgrade is postponed: {}", result.error().to_string());
-      co_await sleep_for(loop_, kRetryDelayFactor * drain_timeout);
-      if (pause_.attempt_count % kAttemptsPerDrainTimeout == 0) {
+      co_await sleep_for(loop_, std::min(kRetryDelayFactor * drain_timeout, kMaxRetryDelay));
+      if (pause_.attempt_count == kShortAttemptCount / 2 ||
+          pause_.attempt_count >= kShortAttemptCount) {
         drain_timeout = std::min(2 * drain_timeout, kMaxDrainTimeout);
       }
     }
@@ -171,12 +176,12 @@ class Predecessor {
   // Returns only with an error.
   Task<Result<>> attempt_handover(Duration drain_timeout) {
     ++pause_.attempt_count;
-    // A request that is blocked, as by a failed node, would make the pause futile.
-    if (const Duration age = daemon_.get_session().get_oldest_request_age(); age > drain_timeout) {
+    // An old request makes a short pause futile. A long one can end the contention that delays it.
+    if (const Duration age = daemon_.get_session().get_oldest_request_age();
+        age > drain_timeout && drain_timeout < kMaxDrainTimeout) {
       co_return make_error(ETIMEDOUT, "a request has been running for {} ms", age / 1ms);
     }
-    CO_TRY(co_await run_step(daemon_.get_node().prepare_handover(),
-                             loop_.get_time() + kRetryTimeout,
+    CO_TRY(co_await run_step(daemon_.get_node().prepare_handover(), kRetryTimeout,
                              "the node did not write its cached data"));
     ControlServer& control_server = daemon_.get_control_server();
     control_server.set_accepting(false);
@@ -187,15 +192,15 @@ class Predecessor {
     }
 
     pause_.start_time = loop_.get_time();
-    const TimePoint deadline = pause_.start_time + drain_timeout;
     const ScopeExit resume_service([&] {
       daemon_.get_node().resume();
       daemon_.get_session().resume();
     });
-    CO_TRY(co_await run_step(daemon_.get_session().suspend(successor_release_), deadline,
+    CO_TRY(co_await run_step(daemon_.get_session().suspend(successor_release_), drain_timeout,
                              "the running requests did not finish"));
     log_step("the requests have finished");
-    CO_TRY(co_await run_step(daemon_.get_node().suspend(), deadline,
+    CO_TRY(co_await run_step(daemon_.get_node().suspend(),
+                             std::min(drain_timeout, kMaxSuspensionTimeout),
                              "the disk commands did not finish"));
     log_step("the node is suspended");
 
@@ -228,10 +233,14 @@ class Predecessor {
     if (state.is_leaving || is_termination_pending()) {
       return make_error(ECANCELED, "the daemon was told to leave the cluster");
     }
-    const DaemonIdentity self = state.daemon;
-    TRY(daemon_.run_without_restart(
-        [&] { return get_channel().send_message(HandoverMessageType::kCommit, {}, 0s); }));
-    state.record_handover(self, successor_->get_process_id(), format_);
+    // The successor sends nothing more, so only its end can make this call return early.
+    if (const Result<HandoverMessage> message = get_channel().receive_message(0s);
+        !message && message.error().code != ETIMEDOUT) {
+      return Failure(message.error());
+    }
+    // This is the commit. The supervisor restarts the named daemon from its own recovery memory.
+    state.record_handover(state.daemon, successor_->get_process_id(), format_);
+    std::ignore = get_channel().send_message(HandoverMessageType::kCommit, {}, 0s);
     // An exit closes the connections to the peers only after it has freed the memory. No
     // descriptor may be closed before, because the worker threads run until then.
     daemon_.get_reactor().shut_down_connections();
@@ -256,9 +265,8 @@ class Predecessor {
     }
   }
 
-  Task<Result<>> run_step(Task<Result<>> step, TimePoint deadline, std::string_view timeout_cause) {
-    const Result<> result =
-        co_await run_with_timeout(loop_, deadline - loop_.get_time(), std::move(step));
+  Task<Result<>> run_step(Task<Result<>> step, Duration timeout, std::string_view timeout_cause) {
+    const Result<> result = co_await run_with_timeout(loop_, timeout, std::move(step));
     if (!result && result.error().code == ETIMEDOUT) {
       co_return make_error(ETIMEDOUT, "{} in time", timeout_cause);
     }

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "daemon/upgrade/installed_binary.h"
 #include "node/control/inspection_protocol.h"
 #include "runtime/worker_call.h"
 
@@ -16,8 +15,12 @@ RemoteUpgrade::RemoteUpgrade(WorkerThreads& workers, InspectionService& inspecti
   inspection.add_query(kStartUpgradeQuery, std::bind_front(&RemoteUpgrade::start_upgrade, this));
 }
 
+Task<Result<InstalledBinary>> RemoteUpgrade::find_binary() {
+  return call_on_worker(workers_, [path = start_path_] { return find_installed_binary(path); });
+}
+
 Task<Result<nlohmann::json>> RemoteUpgrade::report_state(Json /*query*/) {
-  const InstalledBinary binary = CO_TRY(co_await call_on_worker(workers_, &find_installed_binary));
+  const InstalledBinary binary = CO_TRY(co_await find_binary());
   co_return Json{{"pid", ::getpid()},
                  {"software_version", ROLLFS_VERSION},
                  {"binary", binary.path.string()},
@@ -27,7 +30,7 @@ Task<Result<nlohmann::json>> RemoteUpgrade::report_state(Json /*query*/) {
 
 // The successor inherits a client for its response, which is an unconnected socket here.
 Task<Result<nlohmann::json>> RemoteUpgrade::start_upgrade(Json /*query*/) {
-  const InstalledBinary binary = CO_TRY(co_await call_on_worker(workers_, &find_installed_binary));
+  const InstalledBinary binary = CO_TRY(co_await find_binary());
   if (!control_server_) {
     co_return make_error(EBUSY, "the node is joining or leaving the cluster");
   }

@@ -1,7 +1,9 @@
 // The daemon's side of `rollfs upgrade cluster`.
 #pragma once
 
+#include "base/snapshot.h"
 #include "daemon/inspection_service.h"
+#include "daemon/upgrade/installed_binary.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {
@@ -14,15 +16,21 @@ class RemoteUpgrade {
   RemoteUpgrade(WorkerThreads& workers, InspectionService& inspection,
                 const std::unique_ptr<ControlServer>& control_server, ControlHandler upgrade_node);
 
+  // These pass the start path to the next daemon after a crash, which is a fork of the supervisor.
+  void save_state(SnapshotWriter& writer) const { writer.write(start_path_); }
+  void restore_state(SnapshotReader& reader) { reader.read_into(start_path_); }
+
  private:
   using Json = nlohmann::json;
 
+  Task<Result<InstalledBinary>> find_binary();
   Task<Result<Json>> report_state(Json query);
   Task<Result<Json>> start_upgrade(Json query);
   Task<Result<Json>> run_upgrade(ControlRequest request);
 
   WorkerThreads& workers_;
   const std::unique_ptr<ControlServer>& control_server_;
+  std::string start_path_ = get_start_path();
   ControlHandler upgrade_node_;
   std::optional<std::string> error_;  // Of the last upgrade that a query has started.
 };

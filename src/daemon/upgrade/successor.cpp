@@ -93,7 +93,11 @@ class Successor {
     TRY(restore_state());
     daemon_->publish_spare_copy();
     TRY(send_message(HandoverMessageType::kAcceptance));
-    TRY(receive_message(HandoverMessageType::kCommit));
+    if (const Result<Snapshot> commit = receive_message(HandoverMessageType::kCommit);
+        !commit && shared_state_->daemon.load().process_id != ::getpid()) {
+      return Failure(commit.error());
+    }
+    // Releases before 1.3.1 name the successor only after the message.
     shared_state_->record_handover(predecessor_, ::getpid(), description_.format);
     daemon_->enable_restart();
     return {};
@@ -120,7 +124,7 @@ class Successor {
                                    SharedState::get_descriptor(shared_state_),
                                    description_.supervisor_id, device_number});
     daemon_ = TRY(Daemon::create(*context_, description_.configuration));
-    return {};
+    return daemon_->map_spare_copy();
   }
 
   Result<> check_node() {

@@ -56,6 +56,7 @@ void CachedSize::end_locked_request() {
 void CachedSize::record_extension(uint64_t size) {
   extension_ = {std::max(extension_.min, size), std::max(extension_.max, size)};
   later_extension_ = std::max(later_extension_, size);
+  inherited_offsets_.max = std::max(inherited_offsets_.max, size);
   is_refetch_overtaken_ |= refetched_ && refetched_->size < size;
   if (created_ && created_->size < size) {
     overtake_callers(size);
@@ -89,6 +90,7 @@ CachedSize::Caller CachedSize::make_caller(uint64_t size) {
   if (limit_) {
     limit_ = size;
   }
+  inherited_offsets_.include(size);
   const Caller caller{.size = size, .may_resize = !is_exact(size)};
   overtake_callers(size);
   return caller;
@@ -130,6 +132,9 @@ void CachedSize::record_refetch_reply(uint64_t size, uint64_t call_id) {
 
 void CachedSize::record_unguarded_size(uint64_t size) {
   has_unguarded_caller_ |= !is_open() && !is_exact(size);
+  if (size < kMaxFileSize) {
+    inherited_offsets_.include(size);
+  }
   overtake_callers(size);
   settle_size(size);
   widen_append_offsets();
@@ -256,6 +261,8 @@ std::optional<SizeStep> CachedSize::begin_step() {
       widen_append_offsets();
       if (stored_.max > kMaxFileSize) {
         overtake_callers(stored_.max);
+      } else {
+        inherited_offsets_.max = std::max(inherited_offsets_.max, stored_.max);
       }
       break;
     case SizeStep::kPassLock:
@@ -382,6 +389,13 @@ SizeBounds CachedSize::get_next_append_offsets() const {
     }
   }
   return include_callers(offsets);
+}
+
+SizeBounds CachedSize::get_future_append_offsets() const {
+  SizeBounds offsets = get_next_append_offsets();
+  offsets.include(append_offsets_.min);
+  offsets.include(append_offsets_.max);
+  return offsets.intersect(inherited_offsets_);
 }
 
 void CachedSize::widen_append_offsets() {

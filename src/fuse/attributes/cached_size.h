@@ -6,6 +6,7 @@
 #include <bitset>
 #include <boost/container/flat_map.hpp>
 #include <optional>
+#include <tuple>
 
 #include "format/file_types.h"
 
@@ -18,7 +19,13 @@ struct SizeBounds {
 
   void include(uint64_t size) { *this = {std::min(min, size), std::max(max, size)}; }
   [[nodiscard]] bool contains(uint64_t size) const { return min <= size && size <= max; }
+  [[nodiscard]] SizeBounds intersect(SizeBounds other) const {
+    return {std::max(min, other.min), std::min(max, other.max)};
+  }
   bool operator==(const SizeBounds&) const = default;
+  static constexpr auto get_snapshot_fields() {
+    return std::tuple(&SizeBounds::min, &SizeBounds::max);
+  }
 };
 
 // What SizeUpdater executes. Steps of different kinds run concurrently.
@@ -65,6 +72,9 @@ class CachedSize {
   CachedSize() = default;
   explicit CachedSize(uint64_t size) : settled_{size, size}, append_offsets_(settled_) {}
 
+  // `offsets` includes get_future_append_offsets() of the previous daemon.
+  void inherit_append_offsets(SizeBounds offsets) { inherited_offsets_ = offsets; }
+
   // Goals.
   void raise_to(uint64_t size);
   void lower_to(uint64_t size) { limit_ = std::min(limit_.value_or(size), size); }
@@ -85,7 +95,7 @@ class CachedSize {
   // The holder of the lock will raise the size to `size`.
   void record_extension(uint64_t size);
   // The kernel may now ignore the earlier WRITEs of the same call.
-  void record_failed_write() { extension_.min = 0; }
+  void record_failed_write() { extension_.min = inherited_offsets_.min = 0; }
   // The call has extended the size by now, unless a later WRITE of it extends that further.
   void merge_extension();
   // The call waits for a reply, before or after its extension. Lets a lowering precede it.
@@ -134,11 +144,16 @@ class CachedSize {
   }
   [[nodiscard]] bool has_suspended_extension() const { return suspended_extension_ > 0; }
   // Returns the sizes that the holder of the lock can have read, apart from inflated ones.
-  [[nodiscard]] SizeBounds get_append_offsets() const { return append_offsets_; }
+  [[nodiscard]] SizeBounds get_append_offsets() const {
+    return append_offsets_.intersect(inherited_offsets_);
+  }
+  // The same for that and all later holders, until the next reply or step.
+  [[nodiscard]] SizeBounds get_future_append_offsets() const;
   [[nodiscard]] bool has_outdated_append_offsets() const;
 
   [[nodiscard]] bool is_open() const { return has_reader_ || has_writer_; }
   [[nodiscard]] bool has_reader() const { return has_reader_; }
+  [[nodiscard]] bool has_writer() const { return has_writer_; }
   [[nodiscard]] bool is_locked() const { return locked_request_count_ > 0; }
   [[nodiscard]] bool is_unstable() const { return is_unstable_; }
   [[nodiscard]] bool is_unreachable() const { return is_unreachable_; }
@@ -220,6 +235,8 @@ class CachedSize {
   uint64_t target_ = 0;
   std::optional<uint64_t> limit_;
   SizeBounds append_offsets_;
+  // Limits `append_offsets_`, which a new daemon learns only gradually. Widened by each change.
+  SizeBounds inherited_offsets_;
   // Like `append_offsets_` and `extension_.max`, but since the start of kPassLock.
   SizeBounds later_append_offsets_;
   uint64_t later_extension_ = 0;

@@ -88,12 +88,20 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   if (const std::optional<bool> is_overridden =
           co_await intent_.overrides_append_mode(request, table_.get_inode(inode).id.number)) {
     request.overrides_append_mode = *is_overridden;
-  } else if ((write.flags & O_APPEND) != 0) {
+  } else if ((write.flags & O_APPEND) != 0 && !is_offset_unexplained(inode, write.offset)) {
     request.overrides_append_mode = !sizes_.may_be_append_offset(inode, write.offset);
   } else {
     request.end_check = EndCheck::kBlocking;
   }
   co_return {};
+}
+
+// True if `offset` counts as an append offset only because no WriteHistory was inherited.
+bool OpenFileTracker::is_offset_unexplained(KernelInodeId inode, uint64_t offset) {
+  const SizeBounds offsets = sizes_.get_state(inode).get_append_offsets();
+  return offsets.max >= kMaxFileSize && offsets.contains(offset) &&
+         (offsets.min == 0 ||
+          offset > filesystem_->find_latest_size(table_.get_inode(inode).id).value_or(offsets.min));
 }
 
 // After a copy the kernel discards whole pages of the target, with their stores. WritablePages
@@ -440,13 +448,14 @@ void OpenFileTracker::inherit_files() {
 }
 
 void OpenFileTracker::recover_files() {
-  sizes_.recover_callers();
+  sizes_.recover_state();
   inherit_files();
   inflater_.recover_files();
 }
 
 void OpenFileTracker::save_state(SnapshotWriter& writer) const {
   descriptors_.save_state(writer);
+  sizes_.save_state(writer);
   std::vector<KernelInodeId> immutable_inodes;
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     if (table_.get_inode(inode).is_immutable) {
@@ -467,6 +476,7 @@ void OpenFileTracker::restore_state(SnapshotReader& reader) {
     }
   });
   descriptors_.restore_state(reader);
+  sizes_.restore_state(reader);
   inherit_files();
 }
 

@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include "base/probe.h"
+#include "fuse/caller/thread_status.h"
 #include "fuse/mapping/renamed_names.h"
 #include "fuse/protocol/reply_body.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -309,6 +311,28 @@ bool ReplySizeGuard::reports_smaller_size(const Request& request, const Reply& r
          max_size > find_latest_size(inode);
 }
 
+// The permission check of setxattr() and similar calls sends an unmarked GETATTR with the lock of
+// the inode, so it can block the proof that a pending caller has finished. It does not use the
+// size. Returns false if the reply must not wait for `size`.
+Task<bool> ReplySizeGuard::raise_for_report(const Request& request, uint64_t size) {
+  const KernelInodeId inode = request.header.nodeid;
+  sizes_.change_state(inode, [size](CachedSize& state) { state.raise_to(size); });
+  const auto is_raised = [size](const CachedSize& state) { return !state.is_raising_to(size); };
+  while (
+      !co_await sizes_.wait_for_state(inode, is_raised, loop_.get_time() + kBlockedHolderTimeout)) {
+    if (const CachedSize& state = sizes_.get_state(inode);
+        state.has_pending_caller() && state.is_running(SizeStep::kPassLock) && !state.is_locked() &&
+        !request.worker_job &&
+        !co_await call_on_worker(sizes_.get_services().threads, [thread_id = request.header.pid] {
+          return is_reading_attributes(thread_id);
+        })) {
+      count_probe("fuse.report_sent_to_lock_holder");
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 // A stat() needs no smaller size, but the discarding of its reply would also hit the refetch.
 Task<Result<bool>> ReplySizeGuard::prepare_report(Request& request, Reply& reply) {
   const KernelInodeId inode = request.header.nodeid;
@@ -324,7 +348,9 @@ Task<Result<bool>> ReplySizeGuard::prepare_report(Request& request, Reply& reply
   if (reports_larger_size(request, reply) &&
       !sizes_.was_truncated(inode, request.truncation_count)) {
     reply.has_outdated_size = true;  // The lock of the file can be revoked meanwhile.
-    co_await sizes_.raise_size(inode, find_attributes(reply)->size);
+    if (!co_await raise_for_report(request, find_attributes(reply)->size)) {
+      co_return true;
+    }
   }
   co_return !reports_larger_size(request, reply);
 }
@@ -454,6 +480,9 @@ Task<> ReplySizeGuard::prepare_extension(const Request& request, const Reply& re
 }
 
 void ReplySizeGuard::correct_reply(const Request& request, Reply& reply, KernelInodeId inode) {
+  if (classify_reply(request, reply) == SizeUse::kExtends) {
+    sizes_.publish_extension(request, get_extended_size(request, reply));
+  }
   fuse_attr* attributes = find_attributes(reply);
   if (attributes == nullptr || !S_ISREG(attributes->mode)) {
     return;
@@ -502,13 +531,13 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
       sizes_.record_caller(request, inode, size);
       break;
     case SizeUse::kExtends:
-      record_extension(request, reply);
       if (opcode == FUSE_WRITE) {
         LockHistory& history = sizes_.get_lock_history(inode);
         history.last_write_size = request.get_argument<fuse_write_in>().size;
         history.next_append_offset =
             request.may_append() ? std::optional(get_extended_size(request, reply)) : std::nullopt;
       }
+      record_extension(request, reply);
       break;
     case SizeUse::kNone:
       break;

@@ -68,6 +68,7 @@ class ReplySizeGuard {
 
   [[nodiscard]] bool reports_larger_size(const Request& request, const Reply& reply);
   [[nodiscard]] bool reports_smaller_size(const Request& request, const Reply& reply);
+  Task<bool> raise_for_report(const Request& request, uint64_t size);
   Task<Result<bool>> prepare_report(Request& request, Reply& reply);
 
   [[nodiscard]] uint64_t get_real_size(const Reply& reply, KernelInodeId inode) const;

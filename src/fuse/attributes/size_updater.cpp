@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/caller/thread_sampling.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kForceTimeout = 200ms;
 // After this long, a caller that blocks a goal is suspected of waiting for a page.
 constexpr Duration kBlockedCallerTimeout = 1s;
+constexpr SnapshotSection kHistorySection{"fuse.write_histories"};
 
 std::optional<uint64_t> get_cached_size(const WorkerResult& result) {
   return result.error_code == 0 ? std::optional(result.cached.size) : std::nullopt;
@@ -24,9 +26,6 @@ std::optional<uint64_t> get_cached_size(const WorkerResult& result) {
 
 // See EntryKind::kSizeCaller.
 uint64_t make_caller_key(uint64_t opcode, KernelInodeId parent, uint32_t thread_id) {
-  if (opcode != FUSE_CREATE && opcode != FUSE_GETATTR) {
-    return 0;
-  }
   return (opcode << 32U) | (opcode == FUSE_CREATE ? parent : thread_id);
 }
 
@@ -83,6 +82,7 @@ void SizeUpdater::erase_inode(KernelInodeId inode) {
     if (found->second.has_published_caller) {
       services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
     }
+    publish_history(inode, found->second, {});
     files_.erase(found);
   }
   notify_waiters(inode);
@@ -142,12 +142,80 @@ void SizeUpdater::publish_caller(const Request& request, KernelInodeId inode, ui
   RecoveryRecord& record = services_.table.get_record();
   File& file = files_[inode];
   const uint32_t opcode = request.header.opcode;
-  if (std::exchange(file.has_published_caller, true) && opcode == FUSE_CREATE) {
+  const uint64_t key = make_caller_key(opcode, request.header.nodeid, request.header.pid);
+  if (std::exchange(file.has_published_caller, true) && opcode != FUSE_GETATTR) {
     record.erase_entry(EntryKind::kSizeCaller, inode,
-                       make_caller_key(opcode, file.creation_parent, 0));
+                       opcode == FUSE_CREATE ? make_caller_key(opcode, file.creation_parent, 0)
+                                             : file.forced_caller_key);
   }
-  record.set_entry(EntryKind::kSizeCaller, inode,
-                   make_caller_key(opcode, request.header.nodeid, request.header.pid), size);
+  record.set_entry(EntryKind::kSizeCaller, inode, key, size);
+  WriteHistory history = file.published_history;
+  history.append_offsets.include(size);
+  publish_history(inode, file, history);
+}
+
+void SizeUpdater::publish_extension(const Request& request, uint64_t size) {
+  const KernelInodeId inode = find_resized_inode(request);
+  File& file = files_[inode];
+  WriteHistory history = file.published_history;
+  if (request.may_append() || size > history.append_offsets.max) {
+    history.append_offsets.include(size);
+  }
+  if (request.header.opcode == FUSE_WRITE && history.last_write_size) {
+    history.last_write_size =
+        std::max(*history.last_write_size, request.get_argument<fuse_write_in>().size);
+  }
+  publish_history(inode, file, history);
+}
+
+// A reply can change the size of an unreachable file without being published first.
+WriteHistory SizeUpdater::get_write_history(const File& file) {
+  if (!file.size.has_writer() || file.size.is_unreachable()) {
+    return {};
+  }
+  WriteHistory history{file.size.get_future_append_offsets(), file.history.last_write_size};
+  if (file.history.next_append_offset) {
+    history.append_offsets.include(*file.history.next_append_offset);
+  }
+  return history;
+}
+
+void SizeUpdater::inherit_history(KernelInodeId inode, const WriteHistory& history) {
+  File& file = files_[inode];
+  file.size.inherit_append_offsets(history.append_offsets);
+  file.history.last_write_size = history.last_write_size;
+}
+
+void SizeUpdater::publish_history(KernelInodeId inode, File& file, const WriteHistory& history) {
+  if (history != file.published_history) {
+    update_recorded_history(services_.table.get_record(), inode, file.published_history, history);
+    file.published_history = history;
+  }
+}
+
+void SizeUpdater::save_state(SnapshotWriter& writer) const {
+  std::map<KernelInodeId, WriteHistory> histories;
+  for (const auto& [inode, file] : files_) {
+    if (file.size.has_writer()) {
+      histories[inode] = get_write_history(file);
+    }
+  }
+  writer.write_section(kHistorySection, [&] { writer.write(histories); });
+}
+
+void SizeUpdater::restore_state(SnapshotReader& reader) {
+  reader.read_section(kHistorySection, [&] {
+    for (const auto& [inode, history] : reader.read<std::map<KernelInodeId, WriteHistory>>()) {
+      inherit_history(inode, history);
+    }
+  });
+}
+
+void SizeUpdater::publish_state() {
+  for (auto& [inode, file] : files_) {
+    file.published_history = {};
+    publish_history(inode, file, get_write_history(file));
+  }
 }
 
 void SizeUpdater::record_caller(const Request& request, KernelInodeId inode, uint64_t size) {
@@ -181,12 +249,18 @@ void SizeUpdater::add_caller(KernelInodeId inode, uint64_t key, uint64_t size) {
       steps_.spawn(follow_refetch(inode, last_serial_number_, id, file.refetch_job));
       break;
     default:
+      file.forced_caller_key = key;
+      file.history.thread_id = id;
       file.size.record_forced_reply(size);
   }
 }
 
 // An entry stays until all callers of its file have finished, so its size need not be the last.
-void SizeUpdater::recover_callers() {
+void SizeUpdater::recover_state() {
+  for (const auto& [inode, history] : read_recorded_histories(services_.table.get_record())) {
+    inherit_history(inode, history);
+    files_[inode].published_history = history;
+  }
   for (const RecordedEntry& entry :
        services_.table.get_record().list_entries(EntryKind::kSizeCaller)) {
     File& file = files_[entry.inode];
@@ -275,6 +349,7 @@ void SizeUpdater::start_steps(KernelInodeId inode, File& file) {
     if (kind == SizeStep::kStore && file.size.is_open() && !file.size.has_reader() &&
         !services_.pages.has_pages(inode)) {
       count_probe("fuse.size_raised_inline");
+      publish_history(inode, file, get_write_history(file));
       services_.channel.invalidate_attributes(inode);
       services_.channel.raise_size(inode, file.size.get_stored_size());
       file.size.end_step(*kind);
@@ -289,6 +364,7 @@ void SizeUpdater::start_steps(KernelInodeId inode, File& file) {
     (has_lookup_count ? stores_ : steps_)
         .spawn(run_step({*kind, inode, file.serial_number}, has_lookup_count));
   }
+  publish_history(inode, file, get_write_history(file));
   if (!file.size.has_pending_caller() && std::exchange(file.has_published_caller, false)) {
     services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
   }
@@ -427,6 +503,12 @@ Task<> SizeUpdater::pass_lock(Step step) {
       progress = {};
     }
     if (caller.first == 0) {
+      // A caller that can wait for a page has also finished once its thread has left the call.
+      if (const File* file = is_creation ? nullptr : find_file(step);
+          file != nullptr && !file->size.is_locked() &&
+          file->size.may_caller_wait_for_pages(step.kind)) {
+        co_await check_forced_caller(step);
+      }
       continue;
     }
     const std::optional<ThreadActivity> activity = co_await sample_thread_activity(
@@ -444,6 +526,20 @@ Task<> SizeUpdater::pass_lock(Step step) {
                may_wait_for_page_lock(caller.first)) {
       change_state(step.inode, &CachedSize::suspend_extension);
     }
+  }
+}
+
+Task<> SizeUpdater::check_forced_caller(Step step) {
+  const LockHistory history = find_file(step)->history;
+  const bool has_finished =
+      history.thread_id != 0 &&
+      co_await call_on_worker(services_.threads, [thread_id = history.thread_id] {
+        return is_outside_attribute_change(thread_id);
+      });
+  if (const File* file = find_file(step);
+      has_finished && file != nullptr && file->history.request_count == history.request_count) {
+    count_probe("fuse.forced_caller_left_call");
+    change_state(step.inode, &CachedSize::finish_locked_call);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <boost/unordered_map.hpp>
 
 #include "fuse/attributes/cached_size.h"
+#include "fuse/attributes/write_history.h"
 #include "fuse/mapping/page_invalidator.h"
 #include "fuse/worker/mount_worker.h"
 
@@ -59,8 +60,14 @@ class SizeUpdater {
   // Call these before and after a reply to `request` is sent whose `size` the kernel must store.
   void publish_caller(const Request& request, KernelInodeId inode, uint64_t size);
   void record_caller(const Request& request, KernelInodeId inode, uint64_t size);
-  // Takes over the callers that a crashed daemon has published.
-  void recover_callers();
+  // Call it before a reply to `request` is sent that extends the size to `size`.
+  void publish_extension(const Request& request, uint64_t size);
+  // These pass on the WriteHistory of each file with a writable descriptor.
+  void save_state(SnapshotWriter& writer) const;
+  void restore_state(SnapshotReader& reader);
+  void publish_state();
+  // Also takes over the callers that a crashed daemon has published.
+  void recover_state();
   // A request about `inode` holds the kernel's lock on the directory `parent`.
   void record_parent_lock(KernelInodeId inode, KernelInodeId parent);
 
@@ -109,6 +116,8 @@ class SizeUpdater {
     KernelInodeId last_created_inode = 0;  // Of a directory.
     uint32_t creating_thread_id = 0;
     uint32_t overtaken_refetch_count = 0;
+    uint64_t forced_caller_key = 0;  // Of the last published SETATTR or LINK.
+    WriteHistory published_history;
     bool has_published_caller = false;
     std::shared_ptr<WorkerJob> refetch_job;  // Of the running kRefetch.
   };
@@ -122,12 +131,16 @@ class SizeUpdater {
   // Returns null if the kernel has forgotten the inode since the start of `step`.
   File* find_file(const Step& step);
   void add_caller(KernelInodeId inode, uint64_t key, uint64_t size);
+  static WriteHistory get_write_history(const File& file);
+  void inherit_history(KernelInodeId inode, const WriteHistory& history);
+  void publish_history(KernelInodeId inode, File& file, const WriteHistory& history);
   void start_steps(KernelInodeId inode, File& file);
   void notify_waiters(KernelInodeId inode);
   Task<> run_step(Step step, bool has_lookup_count);
   Task<> store_size(Step step);
   Task<> drop_pages(Step step);
   Task<> pass_lock(Step step);
+  Task<> check_forced_caller(Step step);
   Task<std::optional<uint64_t>> run_job(WorkerJobKind kind, KernelInodeId inode);
   Task<std::optional<uint64_t>> refetch_size(Step step);
   Task<> follow_refetch(KernelInodeId inode, uint64_t call_id, uint32_t thread_id,

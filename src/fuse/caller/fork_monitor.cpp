@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/caller/process_watcher.h"
+#include "fuse/caller/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -23,8 +24,6 @@ constexpr size_t kPayloadOffset = sizeof(nlmsghdr) + sizeof(cn_msg);
 constexpr uint32_t kForkEvent = 1;  // PROC_EVENT_FORK, whose scope depends on the kernel headers.
 // The kernel doubles it, and charges about 1 KiB per queued event.
 constexpr int kReceiveBufferSize = 64 * kMiB;
-// The supervisor has few descriptors, apart from those that it has inherited.
-constexpr int kSearchedDescriptorCount = 1024;
 
 template <typename T>
 bool set_socket_option(int socket, int level, int name, const T& value) {
@@ -87,7 +86,9 @@ Result<FileDescriptor> create_fork_socket() {
 
 Result<FileDescriptor> duplicate_fork_socket(pid_t process_id) {
   const FileDescriptor process = open_process(process_id);
-  for (int number = 0; process.is_valid() && number < kSearchedDescriptorCount; ++number) {
+  int table_size = 0;
+  find_status_field(read_thread_status(process_id), "FDSize") >> table_size;
+  for (int number = 0; process.is_valid() && number < table_size; ++number) {
     FileDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), number, 0)));
     if (!file.is_valid() && errno != EBADF) {
       return make_system_error("cannot inspect process {}", process_id);
@@ -98,6 +99,13 @@ Result<FileDescriptor> duplicate_fork_socket(pid_t process_id) {
     }
   }
   return make_error(process.is_valid() ? ENOENT : ESRCH);
+}
+
+bool is_fork_socket_subscribed(int socket) {
+  sockaddr_nl address{};
+  socklen_t size = sizeof(address);
+  return ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+         address.nl_groups != 0;
 }
 
 Result<ForkMonitor> ForkMonitor::create(FileDescriptor socket) {

@@ -15,6 +15,8 @@ namespace rollfs {
 Result<FileDescriptor> create_fork_socket();
 // Returns a duplicate of that socket of the process. Fails with ENOENT if it has none.
 Result<FileDescriptor> duplicate_fork_socket(pid_t process_id);
+// True if a ForkMonitor has been created for `socket`, in any process.
+bool is_fork_socket_subscribed(int socket);
 
 // /proc does not show the origin of a process whose parent has exited. The kernel queues the event
 // in copy_process(), before the child runs.

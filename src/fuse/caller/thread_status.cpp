@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -158,6 +159,34 @@ std::optional<BlockedSystemCall> read_blocked_system_call(uint32_t thread_id) {
 
 std::optional<BlockedSystemCall> try_read_blocked_system_call(uint32_t thread_id) {
   return parse_system_call(thread_id, read_thread_file(thread_id, "syscall"));
+}
+
+// The stack of a running thread is unreliable. The switch count reveals a run between the reads.
+bool is_outside_attribute_change(uint32_t thread_id) {
+  const auto is_asleep = [&] {
+    return !read_thread_activity(thread_id).value_or(ThreadActivity()).is_runnable;
+  };
+  const auto read_switch_count = [&] {
+    return find_status_field(read_thread_status(thread_id), "voluntary_ctxt_switches").str();
+  };
+  const std::string switch_count = read_switch_count();
+  const std::string stack = is_asleep() ? read_thread_file(thread_id, "stack") : "";
+  const auto is_part = [&](const char* part) { return stack.find(part) != std::string::npos; };
+  constexpr std::array kFunctions{" fuse_setattr", " fuse_do_setattr", " fuse_link"};
+  const bool has_symbols = is_part("+0x");
+  return has_thread_exited(thread_id) ||
+         (has_symbols && std::ranges::none_of(kFunctions, is_part) && is_asleep() &&
+          read_switch_count() == switch_count);
+}
+
+bool is_reading_attributes(uint32_t thread_id) {
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  constexpr auto kNumbers = std::to_array<int64_t>({
+#ifdef SYS_stat
+      SYS_stat, SYS_lstat,
+#endif
+      SYS_fstat, SYS_newfstatat, SYS_statx});
+  return call && std::ranges::find(kNumbers, call->number) != kNumbers.end();
 }
 
 CallPhase read_call_phase(uint32_t thread_id) {

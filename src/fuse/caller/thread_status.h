@@ -84,4 +84,11 @@ enum class CallPhase : uint8_t {
 // Reads the kernel's stack, which requires CAP_SYS_ADMIN. The event loop must not call it.
 CallPhase read_call_phase(uint32_t thread_id);
 
+// True if the thread has exited, or its stack shows a sleep outside any SETATTR and LINK. The
+// event loop must not call it.
+bool is_outside_attribute_change(uint32_t thread_id);
+// True if the sender of a GETATTR is known to be in a system call that returns the size. The event
+// loop must not call it.
+bool is_reading_attributes(uint32_t thread_id);
+
 }  // namespace rollfs

@@ -407,7 +407,29 @@ void LostLockBarrier::recover_state() {
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnscannedProcess)) {
     unscanned_processes_.insert(static_cast<pid_t>(entry.key));
   }
+  const Result<FileDescriptor> socket = duplicate_fork_socket(supervisor_id_);
+  if (socket && !is_fork_socket_subscribed(socket->get()) && lineage_.get_process_count() > 0) {
+    deny_possible_orphans();
+  }
   resume_classification();
+}
+
+// The crashed daemon had a socket of its own, whose events are lost. An orphan of a denied process
+// is now the child of one of its ancestors.
+void LostLockBarrier::deny_possible_orphans() {
+  std::set<pid_t> reaper_ids;
+  for (const pid_t process_id : denied_processes_) {
+    std::ranges::copy(lineage_.list_ancestors(process_id),
+                      std::inserter(reaper_ids, reaper_ids.end()));
+  }
+  const std::vector<pid_t> known_ids = lineage_.list_processes();
+  for (const pid_t reaper_id : reaper_ids) {
+    for (const pid_t child_id : list_child_processes(reaper_id)) {
+      if (!std::ranges::binary_search(known_ids, child_id)) {
+        deny_process_tree(child_id);
+      }
+    }
+  }
 }
 
 }  // namespace rollfs

@@ -61,6 +61,7 @@ class LostLockBarrier {
   Task<> wait_for_scan(pid_t process_id, TimePoint deadline = TimePoint::max());
   Task<> scan_process(pid_t process_id);
   void deny_process_tree(pid_t process_id);
+  void deny_possible_orphans();
 
   Result<> subscribe_to_forks();
   Task<> monitor_forks();

@@ -52,7 +52,9 @@ bool may_continue_append(const Request& request, const std::optional<BlockedSyst
   }
   if (const std::optional<uint64_t> buffer_count = count_buffers(call);
       history.last_write_size &&
-      (history.next_append_offset != input.offset ||
+      (*history.last_write_size == 0 ||
+       // A new daemon does not know where the last WRITE has ended.
+       (history.request_count > 1 && history.next_append_offset != input.offset) ||
        (buffer_count && !may_be_full_write(*history.last_write_size, input.size, *buffer_count)))) {
     return false;
   }

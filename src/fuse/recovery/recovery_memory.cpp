@@ -31,10 +31,15 @@ off_t get_copy_offset(uint32_t copy_index) {
 }
 
 // Needs no mapping, which would count against the resource limits.
+uint64_t read_field(int descriptor, uint32_t copy_index, off_t field_offset) {
+  uint64_t value = 0;
+  const off_t offset = get_copy_offset(copy_index) + field_offset;
+  return ::pread(descriptor, &value, sizeof(value), offset) > 0 ? value : 0;
+}
+
 bool is_copy_valid(int descriptor, uint32_t copy_index, uint32_t handover_count) {
-  uint64_t tag = 0;
-  return ::pread(descriptor, &tag, sizeof(tag), get_copy_offset(copy_index)) > 0 &&
-         tag == make_validity_tag(handover_count);
+  return read_field(descriptor, copy_index, offsetof(RecoveryMemory, validity_tag)) ==
+         make_validity_tag(handover_count);
 }
 
 Result<void*> map_range(int shared_state_descriptor, off_t offset, size_t size) {
@@ -85,6 +90,10 @@ Result<RecoveryMemory::Pointer> RecoveryMemory::map_file(int shared_state_descri
 
 uint32_t RecoveryMemory::find_active_copy(int shared_state_descriptor, uint32_t handover_count) {
   return is_copy_valid(shared_state_descriptor, 1, handover_count) ? 1 : 0;
+}
+
+uint64_t RecoveryMemory::read_last_request_id(int shared_state_descriptor, uint32_t copy_index) {
+  return read_field(shared_state_descriptor, copy_index, offsetof(RecoveryMemory, last_request_id));
 }
 
 Result<> RecoveryMemory::invalidate_spare_copy(int shared_state_descriptor,

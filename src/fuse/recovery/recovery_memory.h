@@ -64,9 +64,10 @@ enum class EntryKind : uint32_t {
   kProgramVersion,    // 0, and the data version.
   kParentProcess,     // The identifiers of a process and of its parent. The inode is 0.
   kMountTag,          // 0 for mappings or 1 for deferred writes, and the tag. The inode is 0.
-  // The opcode above the 32 bits of the parent of a CREATE or the thread of a GETATTR, or 0 for a
-  // SETATTR or LINK; and the size in its reply.
+  // The opcode above the 32 bits of the parent of a CREATE or the thread of another request, and
+  // the size in its reply. Release 1.3.0 has the key 0 for a SETATTR or LINK.
   kSizeCaller,
+  kWriteHistory,  // The index of a value of a WriteHistory, and that value.
 };
 
 // One item of the state that few inodes have.
@@ -120,6 +121,7 @@ struct RecoveryMemory {
   static Result<Pointer> map_file(int shared_state_descriptor, uint32_t copy_index = 0);
   // Returns the index of the copy that the daemon with `handover_count` uses.
   static uint32_t find_active_copy(int shared_state_descriptor, uint32_t handover_count);
+  static uint64_t read_last_request_id(int shared_state_descriptor, uint32_t copy_index);
   // Discards what the successor of a failed upgrade has written.
   static Result<> invalidate_spare_copy(int shared_state_descriptor, uint32_t handover_count);
 

@@ -64,7 +64,7 @@ struct SharedState {
   // Initializes that mutex, which a failed successor may have left locked, and locks it.
   void lock_liveness_mutex(uint32_t handover_count);
 
-  // Both daemons call it after the commit, because either can be stopped. The first call counts.
+  // Commits a live upgrade. Both daemons call it, and the first call counts.
   void record_handover(DaemonIdentity predecessor, pid_t successor_id, uint32_t format);
 
   // Returns null unless the mount is exported.

@@ -32,6 +32,7 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
   lost_locks_.publish_state();
   file_locks_.publish_state();
   failed_appends_.publish_state();
+  sizes_.publish_state();
   open_files_.get_program_guard().publish_state();
 }
 

@@ -126,6 +126,9 @@ Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
     co_return make_error(EPERM, "the volume has disk format 2, which protocol {} cannot use",
                          format_version(target));
   }
+  if (superblock_.is_enabling_acls) {
+    co_return make_error(EPERM, "ACLs are being enabled; finish that with `rollfs enable-acls`");
+  }
   // The backup is written first, and can replace the superblock at any later time.
   const Result<Superblock> backup =
       co_await read_superblock_copy(disk_, superblock_.get_backup_offset().value_or(0));

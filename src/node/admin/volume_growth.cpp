@@ -161,6 +161,7 @@ Task<Result<std::vector<Member>>> VolumeGrowth::query_members(
 }
 
 Task<Result<>> VolumeGrowth::wait_for_format_2() {
+  format_2_members_.clear();  // Each query makes its member read the superblock.
   const std::vector<Member> awaited =
       CO_TRY(co_await query_members(GrowthMessageType::kFormatQuery,
                                     [this](NodeId id) { return format_2_members_.contains(id); }));

@@ -99,6 +99,11 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
   const FileDescriptor socket = TRY(connect_to_daemon(mountpoint, timeout));
   TRY(send_request(socket.get(), serialize_control_message(request)));
   const std::string text = TRY(receive_response(socket.get()));
+  if (text.empty()) {
+    return make_error(EPROTO,
+                      "the daemon ended before it responded, so the command may or may not have "
+                      "taken effect; its log says why");
+  }
   try {
     const Json response = Json::parse(text);
     if (response.contains("error_code")) {
