@@ -63,6 +63,11 @@ struct SlotEntry {
   bool operator==(const SlotEntry&) const = default;
 };
 
+// States that prune requests may be missing. Its holder raises DeadListIndex::first_complete_epoch
+// before it erases the entry. No snapshot needs it, so release 1.3.0 only erases it.
+inline constexpr SlotEntry kLostChangesEntry{
+    SlotEntryKind::kPruneRequest, kRootInode.number, 0, {kMaxEpoch, kMaxEpoch}};
+
 // Returns 0 for kEmpty.
 uint64_t compute_entry_hash(const SlotEntry& entry);
 

@@ -61,6 +61,13 @@ Task<Result<>> DeadLists::store_index(const DeadListIndex& index, uint64_t block
                                                 });
 }
 
+Task<Result<>> DeadLists::record_lost_changes() {
+  DeadListIndex index = CO_TRY(co_await read_index());
+  index.first_complete_epoch =
+      std::max(index.first_complete_epoch, volume_.snapshots.current_epoch);
+  co_return co_await store_index(index, 0, [](Reservation& /*reservation*/) {});
+}
+
 // Only the first page of a list can be partly filled.
 Task<Result<>> DeadLists::add_entries(Epoch snapshot, std::span<const TablePosition> positions,
                                       uint64_t headroom) {

@@ -26,6 +26,8 @@ class DeadLists {
 
   // The next methods require kDeadListLock in EX. Each is one transaction.
 
+  // Makes list_changed_records() fail for all present snapshots.
+  Task<Result<>> record_lost_changes();
   // Moves entries from the slot table to the list of `snapshot`. Fails with ENOSPC unless that
   // leaves `headroom` blocks.
   Task<Result<>> add_entries(Epoch snapshot, std::span<const TablePosition> positions,

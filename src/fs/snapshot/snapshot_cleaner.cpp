@@ -137,6 +137,11 @@ Task<Result<>> SnapshotCleaner::flush_entries() {
     CO_TRY(co_await space_.limit_fragments(/*is_repeated=*/false));
     const LockGuard guard = CO_TRY(co_await lock_lists(LockMode::kExclusive));
     const SnapshotSet snapshots = CO_TRY(co_await refresh_snapshots());
+    if (std::ranges::any_of(batch, [this](TablePosition position) {
+          return table_.get_entry(position) == kLostChangesEntry;
+        })) {
+      CO_TRY(co_await dead_lists_.record_lost_changes());
+    }
     const NeededEntries needed = CO_TRY(co_await free_unneeded_entries(batch, snapshots));
     for (auto next = needed.begin(); listing && next != needed.end(); ++next) {
       listing = co_await dead_lists_.add_entries(next->first, next->second,

@@ -84,6 +84,9 @@ Task<Result<>> SlotTable::drop_unused_units() {
       erase(position);
     }
   }
+  if (volume_.snapshots.current_epoch > 0) {
+    insert(kLostChangesEntry);
+  }
   --modify_header().entry_count;
   co_return {};
 }
