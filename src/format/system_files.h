@@ -42,6 +42,10 @@ inline constexpr size_t kSystemBlockCapacity = kBlockSize - kEnvelopeSize - 12;
 // By SystemFile. Block 0 stands for an empty file.
 using SystemRecord = std::array<BlockPointer, 8>;
 
+// The file counts as empty, since damage to the record has lost its pointer. Its blocks stay
+// allocated, and the offline repair finds them.
+inline constexpr BlockPointer kLostPointer{0, 1};
+
 inline constexpr size_t kSystemPointersSize = 96;
 
 // The root of the quota table follows the pointers.

@@ -18,8 +18,9 @@ Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber r
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.
 Task<Result<>> scan_records(RepairContext& context);
-// Two steps of scan_records(). The second keeps only the quota limits and the snapshot table, since
-// the repair outdates the rest.
+// Three steps of scan_records(). The first finds the quota limits and the snapshot table if record
+// 0 has lost them. The last keeps only those, since the repair outdates the rest.
+Task<Result<>> recover_system_record(RepairContext& context);
 Task<Result<>> salvage_snapshot_table(RepairContext& context);
 Task<Result<>> erase_system_files(RepairContext& context);
 // A step of scan_records(): claims the blocks of one inode, and notes its corrections.

@@ -138,6 +138,7 @@ Task<Result<>> scan_records(RepairContext& context) {
   }
   CO_TRY(
       co_await context.run_phase("scanning records", std::move(tasks), kMaxConcurrentGroupCount));
+  CO_TRY(co_await recover_system_record(context));
   CO_TRY(co_await salvage_snapshot_table(context));
   co_return co_await erase_system_files(context);
 }

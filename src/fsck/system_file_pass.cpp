@@ -40,6 +40,8 @@ Task<Result<>> claim_system_files(CheckContext& context) {
     context.claim_blocks(file.blocks, Owner::from_inode(kSystemRecord));
     if (file.damage) {
       context.add_problem("system file {}: {}", index, file.damage->to_string());
+    } else if (record.at(index) == kLostPointer) {
+      context.add_problem("system file {}: damage to record 0 has lost its pointer", index);
     }
   }
   co_return {};

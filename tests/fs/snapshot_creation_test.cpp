@@ -212,7 +212,11 @@ TEST_F(SnapshotCreationTest, ReusesNoNumberAfterTheLossOfTheTable) {
   ASSERT_OK(run_creation(0, "first"));
   create_written_file(0);
   ASSERT_OK(cluster_->stop_all_nodes());
-  damage_record(kSystemRecord);
+  const SystemRecord record =
+      require_value(decode_system_record(read_record(kSystemRecord), cluster_->get_superblock()));
+  for (const SystemFile file : {SystemFile::kSnapshotTable, SystemFile::kSnapshotTableCopy}) {
+    flip_bit((record.at(static_cast<size_t>(file)).block * kBlockSize) + kEnvelopeSize);
+  }
   expects_clean_volume_ = false;
   ASSERT_OK(cluster_->start_all_nodes());
   EXPECT_OK(get_node(1).write_file("/file", "new"));

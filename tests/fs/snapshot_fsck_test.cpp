@@ -163,7 +163,8 @@ TEST_F(SnapshotFsckTest, KeepsTheSnapshotsWithOneCopyOfTheTable) {
 TEST_F(SnapshotFsckTest, ContinuesTheEpochsAfterTheLossOfTheTable) {
   overwrite_file();
   ASSERT_OK(cluster_->stop_all_nodes());
-  damage_record(kSystemRecord);
+  damage_system_file(SystemFile::kSnapshotTable);
+  damage_system_file(SystemFile::kSnapshotTableCopy);
   const RepairReport report = repair_and_start();
   EXPECT_THAT(report.to_string(), HasSubstr("snapshots and their schedule are lost"));
   EXPECT_EQ(report.after.retained_block_count, 0);
@@ -171,6 +172,53 @@ TEST_F(SnapshotFsckTest, ContinuesTheEpochsAfterTheLossOfTheTable) {
   change_tree(20);
   ASSERT_OK(get_node(0).write_file("/file", "newest"));
   expect_intact_snapshots(1);
+}
+
+TEST_F(SnapshotFsckTest, RestoresTheTableAfterTheLossOfRecord0) {
+  overwrite_file();
+  record_snapshot("destroyed");
+  destroy_snapshot("destroyed");
+  ASSERT_OK(cluster_->stop_all_nodes());
+  get_disk().write_image(cluster_->get_superblock().get_record_offset(kSystemRecord), Bytes(512));
+  EXPECT_EQ(get_error_code(get_node(0).start()), kErrorCorrupt);
+  EXPECT_EQ(repair_and_start().after.snapshot_count, 1);
+  expect_intact_snapshots(1);
+  expect_no_retained_space();
+}
+
+TEST_F(SnapshotFsckTest, RestoresTheTableAfterAMemberHasReplacedRecord0) {
+  overwrite_file();
+  cluster_->advance_clock(3s);
+  damage_record(kSystemRecord);
+  ASSERT_OK(get_node(1).write_file("/other", "changed"));
+  ASSERT_OK(cluster_->stop_all_nodes());
+  ASSERT_EQ(read_record(kSystemRecord).type, MetadataType::kSystemRecord);
+  EXPECT_EQ(get_error_code(get_node(0).start()), kErrorCorrupt);
+  EXPECT_EQ(repair_and_start().after.snapshot_count, 1);
+  expect_intact_snapshots(1);
+  expect_no_retained_space();
+}
+
+TEST_F(SnapshotFsckTest, ServesNoSnapshotOnceANodeRunsWithoutTheTable) {
+  overwrite_file();
+  expects_clean_volume_ = false;
+  ASSERT_OK(get_node(1).stop());
+  cluster_->advance_clock(3s);
+  expect_intact_snapshots(0);
+  const auto flip_both_copies = [this, record = read_record(kSystemRecord)] {
+    const SystemRecord pointers =
+        require_value(decode_system_record(record, cluster_->get_superblock()));
+    for (const SystemFile file : {SystemFile::kSnapshotTable, SystemFile::kSnapshotTableCopy}) {
+      flip_bit((pointers.at(static_cast<size_t>(file)).block * kBlockSize) + kEnvelopeSize);
+    }
+  };
+  flip_both_copies();
+  ASSERT_OK(get_node(1).start());
+  ASSERT_OK(get_node(1).write_file("/other", "changed"));
+  flip_both_copies();  // They are readable again.
+  EXPECT_FALSE(get_node(0).read_file("/.snapshots/old/other"));
+  ASSERT_OK(cluster_->stop_all_nodes());
+  EXPECT_EQ(repair_and_start().after.snapshot_count, 0);
 }
 
 TEST_F(SnapshotFsckTest, OnlineToolsPreserveAndIgnoreSnapshots) {

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "format/system_files.h"
 #include "fs/space/sector_replacement.h"
+#include "fs/system/system_record.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -110,10 +111,17 @@ Task<Result<>> replace_unreadable_nodes(const Volume& volume, LoadedTable& table
       continue;
     }
     const Result<SectorPtr> sector = co_await volume.load_record(number);
-    if (number != kSystemRecord || !sector ||
-        (*sector)->get_content().type != MetadataType::kUnwritten) {
+    if (!sector && !is_damage(sector.error())) {
+      co_return Failure(sector.error());
+    }
+    const bool is_damaged = !sector || (*sector)->get_content().type != MetadataType::kUnwritten;
+    if (number != kSystemRecord || is_damaged) {
       log_error("record {} of the quota table is damaged; run `rollfs quota check --repair`",
                 number);
+    }
+    if (number == kSystemRecord) {
+      node.sector = CO_TRY(co_await replace_system_record(volume, is_damaged));
+      continue;
     }
     Metadata record = encode_quota_record(number, {}, {});
     node.sector = CO_TRY(co_await replace_sector(

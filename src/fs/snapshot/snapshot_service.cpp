@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/snapshot/snapshot_schedule.h"
+#include "fs/space/slot_repair.h"
 
 namespace rollfs {
 namespace {
@@ -57,12 +58,8 @@ SnapshotService::SnapshotService(Dependencies dependencies)
       tasks_(get_loop()) {}
 
 Task<Result<>> SnapshotService::enter_current_epoch() {
-  Result<SnapshotSet> snapshots = co_await store_.read_snapshot_set();
-  if (!snapshots && snapshots.error().code == kErrorCorrupt) {
-    log_error("{}", snapshots.error().to_string());
-    co_return {};
-  }
-  dependencies_.services.space.set_snapshots(CO_TRY(std::move(snapshots)));
+  SnapshotSet snapshots = CO_TRY(co_await store_.read_initial_set());
+  dependencies_.services.space.set_snapshots(std::move(snapshots));
   co_return {};
 }
 
@@ -268,6 +265,11 @@ Task<Result<std::vector<RecordNumber>>> SnapshotService::list_changed_records(Ep
   for (; get_time() < deadline; co_await sleep_for(get_loop(), 100ms)) {
     const uint64_t view_epoch = volume_.view->epoch;
     CO_TRY(co_await dependencies_.services.quotas.wait_for_adoptions());
+    // Nobody can adopt the entries of a slot without its header.
+    for (const Result<SlotHeader>& header :
+         CO_TRY(co_await read_slot_headers(volume_, 0, volume_.view->used_slot_count))) {
+      CO_TRY(header);
+    }
     const Result<> result = co_await wait_for_cleanup();
     if (!result && result.error().code == EAGAIN) {
       continue;

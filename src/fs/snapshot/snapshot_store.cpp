@@ -1,5 +1,7 @@
 #include "fs/snapshot/snapshot_store.h"
 
+#include "base/log.h"
+
 namespace rollfs {
 
 // A damaged system file counts as empty.
@@ -19,6 +21,27 @@ Task<Result<SnapshotTable>> SnapshotStore::read_table() {
 Task<Result<SnapshotSet>> SnapshotStore::read_snapshot_set() {
   const SnapshotTable table = CO_TRY(co_await read_table());
   co_return table.get_snapshot_set();
+}
+
+Task<Result<SnapshotSet>> SnapshotStore::read_initial_set() {
+  Result<SnapshotSet> snapshots = co_await read_snapshot_set();
+  if (snapshots || snapshots.error().code != kErrorCorrupt) {
+    co_return snapshots;
+  }
+  // Other members can have the table cached, and must stop serving what this node will overwrite.
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kSnapshots, kSnapshotTableLock, LockMode::kExclusive));
+  const Result<> result = co_await files_.discard_if_damaged(SystemFile::kSnapshotTable);
+  if (!result) {
+    co_return add_context(result.error(),
+                          "cannot read the snapshot table, which `rollfs fsck --repair` restores");
+  }
+  snapshots = co_await read_snapshot_set();
+  if (!snapshots && snapshots.error().code == kErrorCorrupt) {
+    log_error("{}", snapshots.error().to_string());
+    co_return SnapshotSet();
+  }
+  co_return snapshots;
 }
 
 Task<Result<>> SnapshotStore::update_table(std::function<Result<>(SnapshotTable&)> change_table) {

@@ -13,6 +13,10 @@ class SnapshotStore {
 
   Task<Result<SnapshotTable>> read_table();
   Task<Result<SnapshotSet>> read_snapshot_set();
+  // The same before the first change of a node. If the table is lost for good, it ends the
+  // snapshots on all members and returns none. Fails with kErrorCorrupt if an offline repair can
+  // restore it.
+  Task<Result<SnapshotSet>> read_initial_set();
   // Atomic and durable. Changes nothing if `change_table` fails.
   Task<Result<>> update_table(std::function<Result<>(SnapshotTable&)> change_table);
 

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "fs/inode/block_reader.h"
-#include "fs/space/sector_replacement.h"
+#include "fs/system/system_record.h"
 
 namespace rollfs {
 
@@ -31,9 +31,11 @@ Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
     return read_system_file(record->at(static_cast<size_t>(name)), volume_.superblock,
                             std::bind_front(read_metadata_block, std::cref(volume_)));
   };
+  stored.record = record && (*sector)->get_content().type != MetadataType::kUnwritten
+                      ? *record
+                      : make_replacement_record(volume_.superblock, /*is_damaged=*/!record);
   if (record) {
     stored.sector = *sector;
-    stored.record = *record;
     stored.content = CO_TRY(co_await read_content(file));
   } else {
     stored.content.damage = record.error();
@@ -72,6 +74,31 @@ Task<Result<>> SystemFiles::scrub_files() {
     CO_TRY(co_await update_file(file, keep_content));
   }
   co_return {};
+}
+
+Task<Result<>> SystemFiles::discard_if_damaged(SystemFile file) {
+  const LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
+  cached_files_.clear();
+  StoredFile stored = CO_TRY(co_await load_file(file));
+  if (stored.record.at(static_cast<size_t>(file)) == kLostPointer) {
+    co_return make_error(kErrorCorrupt, "record 0 is damaged");
+  }
+  if (!stored.sector || !stored.content.damage || !stored.content.bytes.empty()) {
+    co_return {};
+  }
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  for (const SystemFile name : {file, get_other_copy(file).value_or(file)}) {
+    stored.record.at(static_cast<size_t>(name)) = {};
+  }
+  store_pointers(stored);
+  co_return co_await volume_.log.commit();
+}
+
+void SystemFiles::store_pointers(const StoredFile& stored) {
+  Bytes payload = encode_system_record(stored.record);
+  append_bytes(payload, get_quota_root(stored.sector->get_content()));
+  volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord, std::move(payload));
 }
 
 BlockPointer SystemFiles::replace_blocks(const std::vector<BlockNumber>& old_blocks, ByteSpan bytes,
@@ -126,9 +153,7 @@ Task<Result<>> SystemFiles::store_file(SystemFile file, StoredFile stored, size_
   }
   // A sector that seems unwritten may have been overwritten.
   if (!stored.sector || stored.sector->get_content().type == MetadataType::kUnwritten) {
-    stored.sector =
-        CO_TRY(co_await replace_sector(volume_, volume_.superblock.get_record_offset(kSystemRecord),
-                                       MetadataType::kSystemRecord, encode_system_record({})));
+    stored.sector = CO_TRY(co_await replace_system_record(volume_, /*is_damaged=*/!stored.sector));
   }
   std::map<SystemFile, std::vector<BlockNumber>> old_blocks{{file, stored.content.blocks}};
   if (const std::optional<SystemFile> copy = get_other_copy(file)) {
@@ -143,9 +168,7 @@ Task<Result<>> SystemFiles::store_file(SystemFile file, StoredFile stored, size_
   for (const auto& [name, blocks] : old_blocks) {
     stored.record.at(static_cast<size_t>(name)) = replace_blocks(blocks, bytes, reservation);
   }
-  Bytes payload = encode_system_record(stored.record);
-  append_bytes(payload, get_quota_root(stored.sector->get_content()));
-  volume_.log.update_sector(stored.sector, MetadataType::kSystemRecord, std::move(payload));
+  store_pointers(stored);
   cached_files_[file] = bytes;
   reservation = {};
   co_return co_await volume_.log.commit();

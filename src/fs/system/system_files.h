@@ -26,6 +26,10 @@ class SystemFiles : private LockHooks {
                               std::function<Bytes(Reservation&)> make_content);
   // Reads every file from the disk, and writes the damaged ones again, from the cache or empty.
   Task<Result<>> scrub_files();
+  // Makes a file whose copies are all damaged empty for all members, also if its blocks become
+  // readable again. Those leak. Needs no space. Fails with kErrorCorrupt if only its pointer is
+  // lost.
+  Task<Result<>> discard_if_damaged(SystemFile file);
 
  private:
   struct StoredFile {
@@ -39,6 +43,7 @@ class SystemFiles : private LockHooks {
   Task<Result<StoredFile>> load_file(SystemFile file);
   Task<Result<>> store_file(SystemFile file, StoredFile stored, size_t max_size,
                             uint64_t block_count, std::function<Bytes(Reservation&)> make_content);
+  void store_pointers(const StoredFile& stored);
   BlockPointer replace_blocks(const std::vector<BlockNumber>& old_blocks, ByteSpan bytes,
                               Reservation& reservation);
 

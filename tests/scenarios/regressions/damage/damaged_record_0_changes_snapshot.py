@@ -1,4 +1,4 @@
-"""After damage to record 0, a snapshot keeps its content or gives errors. It never shows later data.
+"""After damage to record 0, a snapshot keeps its content or gives errors, never later data.
 
 Node 0 has read the snapshot table. One bit of record 0 is flipped, and node 1 mounts and overwrites
 a file. Node 0 then reads that file in the snapshot, and runs the next incremental backup. --control
