@@ -9,6 +9,9 @@
 namespace rollfs {
 
 struct DamageEntry {
+  // The `version` of a directory whose files may lack names, until a repair has succeeded.
+  static constexpr uint64_t kUnfinishedRepair = UINT64_MAX;
+
   // Number 0 stands for a structure outside the files, and the generation then tells them apart.
   InodeId inode;
   RecordNumber parent = 0;  // A directory that lists the inode, or 0.

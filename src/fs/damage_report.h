@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "disk/block_device.h"
 #include "format/file_types.h"
 
 namespace rollfs {
@@ -13,9 +14,9 @@ struct DamageReport {
   RecordNumber parent = 0;  // A directory that lists the inode, if the caller knows one.
 };
 
-// True for a failed verification and for an unreadable sector.
+// True for a failed verification and for a medium error. Any other error can be temporary.
 inline bool is_damage(const Error& error) {
-  return error.code == kErrorCorrupt || error.code == EIO;
+  return error.code == kErrorCorrupt || error.code == kErrorMedium;
 }
 
 }  // namespace rollfs

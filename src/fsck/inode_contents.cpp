@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "format/acl.h"
+#include "format/repair_rules.h"
 #include "fsck/extent_walk.h"
 #include "fsck/xattr_check.h"
 
@@ -70,12 +71,21 @@ void match_fields_to_extents(InodeContents& contents) {
   }
 }
 
+void record_lost_acl(const CheckContext& context, InodeContents& contents) {
+  const uint32_t mode = get_mode_without_acl(contents.fields.mode, context.superblock);
+  if (std::exchange(contents.fields.mode, mode) != mode) {
+    contents.corrections.push_back(fmt::format(
+        "set the mode to {:04o}, because an ACL may have permitted less", mode & ALLPERMS));
+  }
+}
+
 Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& contents) {
   contents.stored_blocks.push_back({contents.fields.xattr_block, 1});
   const Result<Xattrs> xattrs = co_await read_xattr_block(
       context, {contents.fields.xattr_block, contents.fields.xattr_checksum});
   if (!xattrs) {
     contents.corrections.push_back("lost its extended attributes: " + xattrs.error().to_string());
+    record_lost_acl(context, contents);
     co_return xattrs.error().code == kErrorCorrupt ? Result<>() : Failure(xattrs.error());
   }
   for (const auto& [name, value] : *xattrs) {
@@ -84,6 +94,9 @@ Task<Result<>> salvage_xattrs(const CheckContext& context, InodeContents& conten
       contents.xattrs.emplace(name, value);
     } else {
       contents.corrections.push_back("removed the invalid " + name);
+      if (name == kAccessAclXattr) {
+        record_lost_acl(context, contents);
+      }
     }
   }
   co_return {};

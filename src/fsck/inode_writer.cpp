@@ -6,7 +6,9 @@
 
 #include "format/extent_root.h"
 #include "format/record_copy.h"
+#include "format/repair_rules.h"
 #include "format/xattrs.h"
+#include "fsck/passes.h"
 
 namespace rollfs {
 namespace {
@@ -68,7 +70,13 @@ Task<Result<>> InodeWriter::write_inode() {
 Result<> InodeWriter::stage_inode(const InodeRewrite& rewrite, InodeContents contents,
                                   DirectoryContents directory) {
   InodeFields& fields = contents.fields;
-  fields.link_count = context_.find_inode(number_)->entry_count;
+  const uint32_t link_count = context_.find_inode(number_)->entry_count;
+  const bool has_other_names = std::exchange(fields.link_count, link_count) != link_count;
+  if (rewrite.last_parent) {
+    fields.last_parent = *rewrite.last_parent;
+  } else if (has_other_names && !S_ISDIR(fields.mode)) {
+    fields.has_removed_link = true;
+  }
   if (S_ISDIR(fields.mode)) {
     if (const InodeId parent = context_.links.at(number_).parent; parent.number != 0) {
       fields.parent = parent;
@@ -103,9 +111,35 @@ Result<> InodeWriter::advance_history(RecordHistory& history) {
   return {};
 }
 
+// A parent can have a new inode too.
+Task<Result<uint32_t>> InodeWriter::find_parent_project(const QuotaLimits& limits) {
+  for (RecordNumber number = number_; number != kRootInode.number;) {
+    const InodeId parent = context_.links.at(number).parent;
+    number = parent.number;
+    if (number == 0) {
+      break;
+    }
+    if (const std::optional<QuotaKey> key = limits.find_project(parent)) {
+      co_return key->id;
+    }
+    if (const auto rewrite = context_.rewrites.find(number);
+        rewrite == context_.rewrites.end() || !rewrite->second.new_fields) {
+      const Metadata record = CO_TRY(co_await context_.reader.read_record(number));
+      co_return CO_TRY(decode_inode(record, context_.superblock)).fields.project_id;
+    }
+  }
+  co_return 0U;
+}
+
 Task<Result<InodeContents>> InodeWriter::read_contents(const InodeRewrite& rewrite) {
   if (rewrite.new_fields) {
-    co_return InodeContents{.fields = *rewrite.new_fields};
+    InodeContents contents{.fields = *rewrite.new_fields};
+    const Bytes bytes = CO_TRY(co_await read_intact_file(context_, SystemFile::kQuotaLimits));
+    const QuotaLimits limits = CO_TRY(decode_quota_limits(bytes, context_.superblock));
+    const uint32_t parent_project_id = CO_TRY(co_await find_parent_project(limits));
+    restore_project(contents.fields, {number_, contents.fields.generation}, limits,
+                    parent_project_id);
+    co_return contents;
   }
   old_record_ = CO_TRY(co_await context_.reader.read_record(number_));
   InodeRecord inode = CO_TRY(decode_inode(old_record_, context_.superblock));

@@ -30,6 +30,7 @@ class InodeWriter {
   };
 
   Result<> advance_history(RecordHistory& history);
+  Task<Result<uint32_t>> find_parent_project(const QuotaLimits& limits);
   Task<Result<InodeContents>> read_contents(const InodeRewrite& rewrite);
   Result<> stage_inode(const InodeRewrite& rewrite, InodeContents contents,
                        DirectoryContents directory);

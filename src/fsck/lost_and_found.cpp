@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "format/repair_rules.h"
 #include "fsck/directory_contents.h"
 
 namespace rollfs {
@@ -28,7 +29,7 @@ Task<Result<EntriesByName>> read_entries(RepairContext& context, RecordNumber di
 std::string make_unused_name(const EntriesByName& entries, const std::string& name) {
   std::string candidate = name;
   for (size_t suffix = 1; entries.contains(candidate); ++suffix) {
-    candidate = fmt::format("{}.{}", name, suffix);
+    candidate = add_name_suffix(name, suffix);
   }
   return candidate;
 }
@@ -42,11 +43,13 @@ void add_entry(RepairContext& context, InodeId parent, const std::string& name, 
     context.links[id.number] = {parent, name};
   } else {
     context.file_paths[id.number] = context.get_path(parent.number, name);
+    if (context.superblock.has_format_2) {
+      context.rewrites[id.number].last_parent = parent.number;
+    }
   }
 }
 
-// A directory that another user created could expose files that only their old path protected.
-Task<Result<bool>> is_private_directory(RepairContext& context, const BucketEntry& entry) {
+Task<Result<bool>> is_usable_directory(RepairContext& context, const BucketEntry& entry) {
   const auto link = context.links.find(entry.inode.number);
   if (link == context.links.end() || link->second.parent != kRootInode ||
       link->second.name != entry.name) {
@@ -57,14 +60,14 @@ Task<Result<bool>> is_private_directory(RepairContext& context, const BucketEntr
   }
   const Metadata sector = CO_TRY(co_await context.reader.read_record(entry.inode.number));
   const InodeRecord inode = CO_TRY(decode_inode(sector, context.superblock));
-  co_return inode.fields.user_id == 0 && (inode.fields.mode & (S_IRWXG | S_IRWXO)) == 0;
+  co_return is_private_directory(inode.fields.mode, inode.fields.user_id);
 }
 
 Task<Result<InodeId>> find_or_add_directory(RepairContext& context, RepairAllocator& allocator) {
-  const std::string name = "lost+found";
+  const std::string name(kLostAndFoundName);
   const EntriesByName entries = CO_TRY(co_await read_entries(context, kRootInode.number));
   if (const auto entry = entries.find(name); entry != entries.end()) {
-    const bool is_usable = CO_TRY(co_await is_private_directory(context, entry->second));
+    const bool is_usable = CO_TRY(co_await is_usable_directory(context, entry->second));
     if (is_usable) {
       co_return entry->second.inode;
     }

@@ -5,13 +5,14 @@
 #include <algorithm>
 
 #include "format/record_copy.h"
+#include "format/repair_rules.h"
 
 namespace rollfs {
 
 void RepairContext::add_new_directory(InodeId id, std::string correction) {
   const Timestamp now = get_timestamp();
   const InodeFields fields{.generation = id.generation,
-                           .mode = S_IFDIR | S_IRWXU,
+                           .mode = kPrivateDirectoryMode,
                            .link_count = 1,
                            .access_time = now,
                            .modification_time = now,

@@ -22,9 +22,10 @@ struct DirectoryLink {
 // Why an inode is written again, and what the write must add to its salvaged contents.
 struct InodeRewrite {
   std::vector<std::string> corrections;
-  std::optional<InodeFields> new_fields;   // Set if the record holds no intact inode.
-  std::vector<BucketEntry> added_entries;  // Of a directory.
-  std::vector<UnitRange> shared_blocks;    // Also claimed by another owner, so they are copied.
+  std::optional<InodeFields> new_fields;    // Set if the record holds no intact inode.
+  std::optional<RecordNumber> last_parent;  // Set if a file moves to lost+found.
+  std::vector<BucketEntry> added_entries;   // Of a directory.
+  std::vector<UnitRange> shared_blocks;     // Also claimed by another owner, so they are copied.
 };
 
 // The inherited summaries and claims describe the volume as the repair will leave it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/copy_bytes.h"
+#include "disk/zero_filling_read.h"
 #include "format/system_files.h"
 
 namespace rollfs {
@@ -17,7 +18,7 @@ void VolumeReader::add_updates(std::vector<SectorUpdate> updates) {
 }
 
 Task<Result<Metadata>> VolumeReader::read_sector(uint64_t offset) const {
-  const Buffer buffer = CO_TRY(co_await disk_.read(offset, superblock_.sector_size));
+  const Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, offset, superblock_.sector_size));
   co_return decode(buffer.get_span(), offset);
 }
 
@@ -30,7 +31,7 @@ Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
 
 Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
   const uint64_t offset = pointer.block * kBlockSize;
-  Buffer buffer = CO_TRY(co_await disk_.read(offset, kBlockSize));
+  Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, offset, kBlockSize));
   if (const auto sector = rebuilt_sectors_.lower_bound(offset);
       sector != rebuilt_sectors_.end() && sector->first < offset + kBlockSize) {
     buffer = Buffer::copy_from(buffer.get_span());
@@ -51,7 +52,7 @@ Task<Result<std::vector<Result<Metadata>>>> VolumeReader::read_sectors(uint64_t 
     const uint64_t start = offset + (sectors.size() * sector_size);
     const size_t size =
         std::min((count - sectors.size()) * sector_size, BlockDevice::kMaxTransferSize);
-    const Buffer buffer = CO_TRY(co_await disk_.read(start, size));
+    const Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, start, size));
     for (size_t position = 0; position < size; position += sector_size) {
       sectors.push_back(decode(buffer.get_span().subspan(position, sector_size), start + position));
     }
@@ -63,8 +64,8 @@ Task<Result<uint64_t>> VolumeReader::find_written_end(uint64_t offset, uint64_t 
   const uint64_t sector_size = superblock_.sector_size;
   while (count > 0) {
     const uint64_t first = count - std::min(count, BlockDevice::kMaxTransferSize / sector_size);
-    const Buffer buffer =
-        CO_TRY(co_await disk_.read(offset + (first * sector_size), (count - first) * sector_size));
+    const Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, offset + (first * sector_size),
+                                                            (count - first) * sector_size));
     for (; count > first; --count) {
       const Result<Metadata> sector =
           decode_metadata(buffer.get_span().subspan((count - 1 - first) * sector_size, sector_size),

@@ -1,7 +1,5 @@
 // The list of damaged files, the scrub and its repairs.
-#include "fs/damage/scrubber.h"
-#include "fs/damage_fixture.h"
-#include "node/incarnation.h"
+#include "fs/scrub_fixture.h"
 #include "sim_cluster/bad_sector_device.h"
 
 namespace rollfs {
@@ -10,95 +8,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
-
-class ScrubTest : public DamagedVolumeTest {
- protected:
-  ClusterFilesystem& get_filesystem(size_t node_index) {
-    return get_node(node_index).get_daemon().find_incarnation()->get_filesystem();
-  }
-
-  static Task<Result<DamageList>> read_entries(DamageMonitor& monitor) {
-    co_await monitor.refresh_entries(60s);
-    co_return monitor.get_entries();
-  }
-
-  std::vector<std::string> list_damaged_paths(size_t node_index) {
-    std::vector<std::string> paths;
-    for (const DamageEntry& entry : require_value(
-             get_node(node_index)
-                 .run_task(read_entries(get_filesystem(node_index).get_damage_monitor())))) {
-      paths.push_back(entry.path);
-    }
-    return paths;
-  }
-
-  Result<> start_scrub(size_t node_index, ScrubOptions options = {}) {
-    return get_node(node_index)
-        .run_task(get_filesystem(node_index).get_scrubber().start_scrub(options));
-  }
-
-  ScrubState read_state(size_t node_index) {
-    return require_value(
-        get_node(node_index).run_task(get_filesystem(node_index).get_scrubber().read_state()));
-  }
-
-  ScrubState wait_for_scrub(size_t node_index) {
-    EXPECT_TRUE(cluster_->wait_until(
-        [&] { return read_state(node_index).phase == ScrubPhase::kFinished; }, 120s));
-    return read_state(node_index);
-  }
-
-  ScrubState run_scrub(size_t node_index, ScrubOptions options = {}) {
-    require_value(start_scrub(node_index, options));
-    return wait_for_scrub(node_index);
-  }
-
-  // Empties all caches and lock values.
-  void remount_all_nodes() {
-    require_value(cluster_->stop_all_nodes());
-    require_value(cluster_->start_all_nodes());
-  }
-
-  // Each file has its own name as its content.
-  InodeId create_directory_with_files(const std::string& path, size_t file_count) {
-    if (!path.empty()) {
-      require_value(get_node(0).create_directory(path));
-    }
-    for (size_t index = 0; index < file_count; ++index) {
-      const std::string name = fmt::format("{:0200}", index);
-      require_value(get_node(0).write_file(fmt::format("{}/{}", path, name), name));
-    }
-    return require_value(get_node(0).open_file(path));
-  }
-
-  // Expects every file of create_directory_with_files(), and counts those with another name.
-  size_t count_renamed_files(size_t node_index, const std::string& path, size_t file_count) {
-    std::set<std::string> contents;
-    size_t renamed_count = 0;
-    for (const std::string& name : require_value(get_node(node_index).list_directory(path))) {
-      const std::string content =
-          require_value(get_node(node_index).read_file(fmt::format("{}/{}", path, name)));
-      EXPECT_TRUE(contents.insert(content).second && (content == name || name.starts_with('#')));
-      renamed_count += content != name ? 1 : 0;
-    }
-    EXPECT_EQ(contents.size(), file_count);
-    return renamed_count;
-  }
-
-  void enable_format_2() {
-    require_value(cluster_->stop_all_nodes());
-    Superblock superblock = cluster_->get_superblock();
-    superblock.has_format_2 = superblock.is_converting = true;
-    get_disk().write_image(0, encode_superblock(superblock, /*generation=*/99));
-    require_value(cluster_->start_all_nodes());
-  }
-
-  void expect_only_leaks() {
-    EXPECT_THAT(
-        stop_and_check_volume().problems,
-        testing::Each(testing::ContainsRegex("leaked|slot headers count|^record [0-9]+: ")));
-  }
-};
 
 TEST_F(ScrubTest, FailedReadNamesTheFileOnEveryNodeUntilItIsOverwritten) {
   start_cluster();
@@ -176,19 +85,40 @@ TEST_F(ScrubTest, FindsEachKindOfDamageAndDropsRemovedFiles) {
 }
 
 TEST_F(ScrubTest, FindsUnreadableSectorsOfDataAndInodes) {
-  std::set<uint64_t> bad_offsets;
   start_cluster({.node_count = 2});
   const InodeId inode = write_and_open("/inode", "inode");
+  const InodeId data = write_and_open("/data", "data");
+  remount_all_nodes();
+  SectorFaults& faults = get_disk().get_sector_faults();
+  faults.add_unreadable_sector(find_data_offset(data, 0));
+  faults.add_unreadable_sector(cluster_->get_superblock().get_record_offset(inode.number));
+  run_scrub(1);
+  EXPECT_THAT(list_damaged_paths(1), UnorderedElementsAre("/inode", "/data"));
+  EXPECT_FALSE(stop_and_check_volume().is_clean());
+}
+
+TEST_F(ScrubTest, ListsButDoesNotRepairWhatFailsWithAnotherError) {
+  std::set<uint64_t> bad_offsets;
+  start_cluster({.node_count = 2});
+  const InodeId inode = create_directory_with_files("/inode", 1);
+  const InodeId bucket = create_directory_with_files("/bucket", 1);
   const InodeId data = write_and_open("/data", "data");
   NodeOptions& options = get_node(1).get_options();
   options.open_disk = [&bad_offsets, open_disk = options.open_disk] {
     return add_bad_sectors(open_disk(), bad_offsets);
   };
   remount_all_nodes();
-  bad_offsets = {find_data_offset(data, 0),
-                 cluster_->get_superblock().get_record_offset(inode.number)};
+  const Superblock& superblock = cluster_->get_superblock();
+  bad_offsets = {
+      find_data_offset(data, 0), superblock.get_record_offset(inode.number),
+      superblock.get_record_offset(read_directory_index(bucket).root.extents.at(0).value)};
+  EXPECT_EQ(run_scrub(1, {.repairs = true}).repair_count, 0);
+  // The entry without a path is that of the group, whose records the scrub could not all read.
+  EXPECT_THAT(list_damaged_paths(1), UnorderedElementsAre("/inode", "/bucket", "/data", ""));
+  bad_offsets.clear();
   run_scrub(1);
-  EXPECT_THAT(list_damaged_paths(1), UnorderedElementsAre("/inode", "/data"));
+  EXPECT_THAT(list_damaged_paths(1), IsEmpty());
+  EXPECT_EQ(count_renamed_files(0, "/bucket", 1), 0);
   ASSERT_OK(cluster_->stop_all_nodes());
 }
 
@@ -379,7 +309,10 @@ TEST_F(ScrubTest, RepairKeepsSubdirectoriesAndNeverUndercountsLinks) {
   damage_record(read_directory_index(id).root.extents.at(0).value);
   run_scrub(0, {.repairs = true});
   EXPECT_EQ(count_renamed_files(1, fmt::format("/directory/#{}", subdirectory.number), 2), 0);
-  ASSERT_OK(get_node(1).unlink_file(fmt::format("/directory/#{}", file.number)));
+  EXPECT_THAT(require_value(get_node(1).list_directory("/directory")),
+              ElementsAre(fmt::format("#{}", subdirectory.number)));
+  EXPECT_EQ(require_value(get_node(1).get_attributes("/kept")).id, file);
+  EXPECT_EQ(require_value(get_node(1).get_attributes("/kept")).link_count, 1);
   EXPECT_TRUE(has_content(get_node(2).read_file("/kept"), "data"));
   expect_only_leaks();
 }

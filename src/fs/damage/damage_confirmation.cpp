@@ -40,7 +40,7 @@ Task<Result<std::optional<Error>>> confirm_listed_inode(const NamespaceServices&
   if (result) {
     co_return std::nullopt;
   }
-  CO_TRY(co_await require_damage(services.volume, result.error()));
+  CO_TRY(co_await require_read_failure(services.volume, result.error()));
   co_return add_context(result.error(), "inode").value();
 }
 
@@ -54,7 +54,7 @@ Task<Result<std::optional<Error>>> confirm_dangling_entry(const NamespaceService
         co_await services.directories.lock_bucket(*locked, entry.hash, LockMode::kProtectedRead);
   }
   if (!bucket && bucket.error().code != ESTALE) {
-    CO_TRY(co_await require_damage(services.volume, bucket.error()));
+    CO_TRY(co_await require_read_failure(services.volume, bucket.error()));
   }
   const BucketEntry* const current = bucket ? (*bucket)->find(entry.hash, entry.name) : nullptr;
   if (current == nullptr || *current != entry) {

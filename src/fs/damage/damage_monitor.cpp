@@ -1,6 +1,7 @@
 #include "fs/damage/damage_monitor.h"
 
 #include "base/escape.h"
+#include "base/hash.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
@@ -13,28 +14,27 @@ namespace {
 constexpr size_t kMaxPendingReportCount = 1024;
 constexpr size_t kMaxListSize = 128 * kKiB;
 
-// A full list stays as it is.
+uint64_t hash_part(RecordNumber inode, uint64_t key) { return mix_bits(inode) + key; }
+
+void merge_keys(DamageEntry& target, const DamageEntry& source) {
+  target.first_key = std::min(target.first_key, source.first_key);
+  target.last_key = std::max(target.last_key, source.last_key);
+}
+
+// A full list takes only unfinished repairs.
 void add_entry(DamageList& entries, const DamageEntry& entry) {
   if (const auto found = std::ranges::find(entries, entry.inode, &DamageEntry::inode);
       found != entries.end()) {
-    found->version = entry.version;
-    found->first_key = std::min(found->first_key, entry.first_key);
-    found->last_key = std::max(found->last_key, entry.last_key);
+    if (found->version != DamageEntry::kUnfinishedRepair) {
+      found->version = entry.version;
+    }
+    merge_keys(*found, entry);
     return;
   }
   entries.push_back(entry);
-  if (encode_damage_list(entries).size() > kMaxListSize) {
+  if (entry.version != DamageEntry::kUnfinishedRepair &&
+      encode_damage_list(entries).size() > kMaxListSize) {
     entries.pop_back();
-  }
-}
-
-void log_entry(const DamageEntry& entry) {
-  if (entry.inode.number == 0) {
-    log_error("the volume is damaged: {}", entry.cause);
-  } else {
-    log_error("{} (inode {}) is damaged: {}",
-              entry.path.empty() ? "a file of unknown path" : escape_control_characters(entry.path),
-              entry.inode.number, entry.cause);
   }
 }
 
@@ -45,13 +45,23 @@ DamageMonitor::DamageMonitor(const NamespaceServices& services, SystemFiles& sys
   volume_.damage_handler = std::bind_front(&DamageMonitor::accept_report, this);
 }
 
-void DamageMonitor::accept_report(DamageReport report) {
-  if (!reported_inodes_.contains(report.inode) &&
-      pending_reports_.size() < kMaxPendingReportCount) {
-    reported_inodes_.insert(report.inode);
-    pending_reports_.push_back(std::move(report));
-    start_worker();
+void DamageMonitor::accept_report(const DamageReport& report) {
+  const uint64_t part = hash_part(report.inode, report.key);
+  if (reported_parts_.contains(part) || pending_reports_.size() >= kMaxPendingReportCount) {
+    return;
   }
+  reported_parts_.insert(part);
+  DamageEntry entry = make_entry(report);
+  // The worker has a copy of the first one.
+  const auto pending =
+      std::ranges::find(pending_reports_.begin() + (pending_reports_.empty() ? 0 : 1),
+                        pending_reports_.end(), entry.inode, &DamageEntry::inode);
+  if (pending != pending_reports_.end()) {
+    merge_keys(*pending, entry);
+  } else {
+    pending_reports_.push_back(std::move(entry));
+  }
+  start_worker();
 }
 
 Task<> DamageMonitor::refresh_entries(Duration timeout) {
@@ -84,7 +94,7 @@ Task<> DamageMonitor::run_worker() {
       is_refresh_requested_ = false;
       result = co_await recheck_entries(/*skips_unchanged=*/true);
     } else {
-      result = co_await record_damage(pending_reports_.front());
+      result = co_await record_entry(pending_reports_.front());
       pending_reports_.pop_front();
     }
     if (!result) {
@@ -94,17 +104,64 @@ Task<> DamageMonitor::run_worker() {
   worker_finished_.notify_all();
 }
 
+DamageEntry DamageMonitor::make_entry(const DamageReport& report) const {
+  return {.inode = {report.inode, report.inode == 0 ? static_cast<uint32_t>(report.key) : 0},
+          .parent = report.parent,
+          .first_key = report.key,
+          .last_key = report.key,
+          .detection_time = volume_.get_timestamp(),
+          .cause = report.cause.to_string()};
+}
+
+void DamageMonitor::log_entry(const DamageEntry& entry) {
+  if (entry.inode.number == 0) {
+    log_error("the volume is damaged: {}", entry.cause);
+  } else if (!logged_inodes_.contains(entry.inode.number)) {
+    logged_inodes_.insert(entry.inode.number);
+    log_error("{} (inode {}) is damaged: {}",
+              entry.path.empty() ? "a file of unknown path" : escape_control_characters(entry.path),
+              entry.inode.number, entry.cause);
+  }
+}
+
+std::set<InodeId> DamageMonitor::list_unfinished_repairs() const {
+  std::set<InodeId> directories;
+  for (const DamageEntry& entry : entries_) {
+    if (entry.version == DamageEntry::kUnfinishedRepair) {
+      directories.insert(entry.inode);
+    }
+  }
+  return directories;
+}
+
+Task<Result<>> DamageMonitor::begin_repair(InodeId directory) {
+  DamageEntry entry = make_entry(
+      {.inode = directory.number,
+       .cause = {kErrorCorrupt, "its files may lack names; run `rollfs scrub start --repair`"}});
+  co_await describe_inode(entry);
+  entry.inode = directory;
+  entry.version = DamageEntry::kUnfinishedRepair;
+  co_return co_await update_entries([&](DamageList& entries) { add_entry(entries, entry); });
+}
+
+Task<Result<>> DamageMonitor::end_repairs(std::set<InodeId> directories) {
+  co_return co_await update_entries([&](DamageList& entries) {
+    for (DamageEntry& entry : entries) {
+      if (directories.contains(entry.inode)) {
+        entry.version = 1;  // The next recheck drops it, unless it has other damage.
+      }
+    }
+  });
+}
+
+Task<Result<>> DamageMonitor::record_damage(const DamageReport& report) {
+  return record_entry(make_entry(report));
+}
+
 // A fenced node can read blocks that have a new owner, but it cannot store an entry.
-Task<Result<>> DamageMonitor::record_damage(DamageReport report) {
-  DamageEntry entry{
-      .inode = {report.inode, report.inode == 0 ? static_cast<uint32_t>(report.key) : 0},
-      .parent = report.parent,
-      .first_key = report.key,
-      .last_key = report.key,
-      .detection_time = volume_.get_timestamp(),
-      .cause = report.cause.to_string()};
+Task<Result<>> DamageMonitor::record_entry(DamageEntry entry) {
   count_probe("fs.damage_recorded");
-  if (report.inode != 0 && !co_await describe_inode(entry)) {
+  if (entry.inode.number != 0 && !co_await describe_inode(entry)) {
     log_entry(entry);
     co_return {};
   }
@@ -130,17 +187,32 @@ Task<bool> DamageMonitor::describe_inode(DamageEntry& entry) {
       entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
     }
   }
-  if (Result<std::string> path = co_await find_path(services_, entry.parent, entry.inode.number)) {
-    entry.path = std::move(*path);
-  }
+  co_await update_path(entry);
   co_return entry.version != 0 || entry.parent != 0;
 }
 
-Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
+// A path that leads through a damaged directory stays.
+Task<> DamageMonitor::update_path(DamageEntry& entry) {
+  if (!entry.path.empty()) {
+    const Result<InodeId> id = co_await resolve_path(services_, entry.path);
+    if (id ? id->number == entry.inode.number
+           : id.error().code != ENOENT && id.error().code != ENOTDIR) {
+      co_return;
+    }
+  }
+  entry.path = (co_await find_path(services_, entry.parent, entry.inode.number)).value_or("");
+}
+
+Task<Result<>> DamageMonitor::load_entries() {
   if (volume_.has_format_2()) {
     const Bytes content = CO_TRY(co_await system_files_.read_file(SystemFile::kDamageList));
     entries_ = CO_TRY(decode_damage_list(content));
   }
+  co_return {};
+}
+
+Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
+  CO_TRY(co_await load_entries());
   const DamageList old_entries = entries_;
   if (!old_entries.empty()) {
     CO_TRY(co_await volume_.log.checkpoint());
@@ -149,10 +221,16 @@ Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
        ++old_entry) {
     DamageEntry entry = *old_entry;
     const bool is_damaged = CO_TRY(co_await is_still_damaged(entry, skips_unchanged));
+    if (is_damaged && !entry.path.empty()) {
+      co_await update_path(entry);  // The rename of a directory above it leaves it unchanged.
+    }
     if (is_damaged && entry == *old_entry) {
       continue;
     }
-    reported_inodes_.erase(entry.inode.number);
+    for (const uint64_t key : {entry.first_key, entry.last_key}) {
+      reported_parts_.erase(hash_part(entry.inode.number, key));
+    }
+    logged_inodes_.erase(entry.inode.number);
     CO_TRY(co_await update_entries([&](DamageList& entries) {
       if (is_damaged) {
         std::ranges::replace(entries, *old_entry, entry);
@@ -170,14 +248,21 @@ Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skip
   if (number == 0) {
     co_return skips_unchanged;  // Only a scrub examines it.
   }
+  if (entry.version == DamageEntry::kUnfinishedRepair) {
+    co_return true;
+  }
   const Result<Metadata> record = co_await read_home_record(volume_, number);
+  if (!record) {
+    CO_TRY(co_await require_read_failure(volume_, record.error()));
+  }
   if (!record || entry.version == 0) {
     Result<BucketEntry> name = BucketEntry{.inode = kRootInode};
     if (number != kRootInode.number) {
       name = co_await find_entry_of_inode(services_, entry.parent, number);
     }
     if (!name) {
-      co_return is_damage(name.error());
+      const int code = name.error().code;
+      co_return code != ENOENT&& code != ESTALE&& code != ENOTDIR;
     }
     co_return !co_await check_listed_inode(volume_, name->inode);
   }

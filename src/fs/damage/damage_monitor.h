@@ -20,8 +20,15 @@ class DamageMonitor {
   // May be cancelled.
   Task<> refresh_entries(Duration timeout);
 
-  // The caller of these two holds no lock.
-  Task<Result<>> record_damage(DamageReport report);
+  // Those directories whose files may lack names, as of get_entries().
+  [[nodiscard]] std::set<InodeId> list_unfinished_repairs() const;
+
+  // The caller of the next methods holds no lock.
+  Task<Result<>> load_entries();
+  // Lists `directory` until end_repairs(), also while it is intact and if the list is full.
+  Task<Result<>> begin_repair(InodeId directory);
+  Task<Result<>> end_repairs(std::set<InodeId> directories);
+  Task<Result<>> record_damage(const DamageReport& report);
   // Drops the entries whose damage is gone, also if their inode is unchanged.
   Task<Result<>> recheck_all_entries() { return recheck_entries(/*skips_unchanged=*/false); }
 
@@ -31,9 +38,13 @@ class DamageMonitor {
  private:
   static constexpr Duration kReportInterval = 10s;
 
-  void accept_report(DamageReport report);
+  void accept_report(const DamageReport& report);
   void start_worker();
   Task<> run_worker();
+  [[nodiscard]] DamageEntry make_entry(const DamageReport& report) const;
+  Task<Result<>> record_entry(DamageEntry entry);
+  void log_entry(const DamageEntry& entry);
+  Task<> update_path(DamageEntry& entry);
   // Sets the identity, the version and the path of `entry`, where they can be read. Returns false
   // for an orphan.
   Task<bool> describe_inode(DamageEntry& entry);
@@ -45,8 +56,9 @@ class DamageMonitor {
   Volume& volume_;
   SystemFiles& system_files_;
   DamageList entries_;
-  std::deque<DamageReport> pending_reports_;
-  ExpiringSet reported_inodes_{volume_.get_loop(), kReportInterval};
+  std::deque<DamageEntry> pending_reports_;
+  ExpiringSet reported_parts_{volume_.get_loop(), kReportInterval};  // Hashes of inode and key.
+  ExpiringSet logged_inodes_{volume_.get_loop(), kReportInterval};
   TimePoint worker_start_time_;
   size_t running_update_count_ = 0;
   bool is_refresh_requested_ = false;

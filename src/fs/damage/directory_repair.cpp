@@ -2,38 +2,21 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fs/damage/home_reader.h"
+#include "format/record_copy.h"
+#include "format/repair_rules.h"
+#include "fs/damage/inode_check.h"
+#include "fs/damage/name_recovery.h"
 #include "fs/space/sector_replacement.h"
 
 namespace rollfs {
 namespace {
 
-bool has_parent(const InodeFields& fields, InodeId directory) {
-  return fields.link_count > 0 && (S_ISDIR(fields.mode) ? fields.parent == directory
-                                                        : fields.last_parent == directory.number);
-}
-
 class DirectoryRebuilder {
  public:
-  DirectoryRebuilder(const NamespaceServices& services, InodeId id)
-      : services_(services), volume_(services.volume), id_(id) {}
+  DirectoryRebuilder(const NamespaceServices& services, NameCounter& counter, InodeId id)
+      : services_(services), volume_(services.volume), counter_(counter), id_(id) {}
 
-  // Takes no lock. A later bucket is in the readable part of the index, and so is a later name.
-  Task<Result<>> scan_volume(const bool& is_cancelled) {
-    HomeRecordScanner scanner(volume_);
-    for (RecordNumber first = 0; first < get_record_end(volume_.superblock);) {
-      if (is_cancelled) {
-        co_return make_error(ECANCELED);
-      }
-      const RecordBatch batch = CO_TRY(co_await scanner.read_batch(first));
-      for (const auto& [number, record] : batch.records) {
-        add_record(number, record);
-      }
-      first = batch.end;
-    }
-    co_return {};
-  }
-
+  // Adds the entries that it keeps to the counter, which has those of all other directories.
   Task<Result<>> rebuild_under_locks() {
     // Moves the pending names to their buckets.
     const LockGuard names_guard = CO_TRY(
@@ -45,89 +28,185 @@ class DirectoryRebuilder {
       co_return make_error(ESTALE);
     }
     CO_TRY(co_await volume_.log.checkpoint());
-    CO_TRY(co_await add_indexed_buckets(fields.index_record));
-    for (const RecordNumber bucket : buckets_) {
-      CO_TRY(co_await salvage_bucket(bucket));
-    }
-    CO_TRY(co_await replace_index());
-    for (const InodeId child : unnamed_children_) {
-      const Result<> result = co_await add_name(child);
-      if (!result && result.error().code != ESTALE) {
-        co_return result;
+    CO_TRY(co_await read_index(fields.index_record));
+    for (const RecordNumber number : indexed_buckets_) {
+      KeptBucket bucket = CO_TRY(co_await read_bucket(number));
+      if (bucket.number == 0) {
+        dropped_buckets_.push_back(number);
+      }
+      if (!keep_bucket(std::move(bucket))) {
+        co_return make_error(kErrorCorrupt, "bucket {} overlaps another one", number);
       }
     }
+    if (!lost_ranges_.empty()) {
+      CO_TRY(co_await salvage_unindexed_buckets());
+    }
+    if (!is_damaged_) {
+      co_return {};
+    }
+    CO_TRY(co_await replace_index());
     volume_.kernel_cache.invalidate_attributes(id_);
-    co_return co_await volume_.log.checkpoint();
+    CO_TRY(co_await volume_.log.checkpoint());
+    for (const RecordNumber number : dropped_buckets_) {
+      CO_TRY(co_await erase_bucket(number));
+    }
+    co_return {};
   }
 
  private:
   struct KeptBucket {
-    RecordNumber number = 0;  // 0 if only `cached_entries` are left of it.
+    RecordNumber number = 0;  // 0 if `entries` need a new record.
+    std::vector<BucketEntry> entries;
     uint64_t last_key = 0;
-    std::vector<BucketEntry> cached_entries;
   };
 
-  void add_record(RecordNumber number, const Metadata& record) {
-    if (record.type == MetadataType::kDirectoryBucket) {
-      const Result<BucketRecord> bucket = decode_bucket(record, volume_.superblock);
-      if (bucket && bucket->directory == id_.number &&
-          (bucket->block != 0 || !bucket->inline_entries.empty())) {
-        buckets_.insert(number);
-      }
-    } else if (record.type == MetadataType::kInode && number != id_.number) {
-      const Result<InodeRecord> inode = decode_inode(record, volume_.superblock);
-      if (inode && has_parent(inode->fields, id_)) {
-        unnamed_children_.insert({number, inode->fields.generation});
-      }
-    }
+  Result<> record_damage(const Error& error) {
+    is_damaged_ = true;
+    return require_damage(error);
   }
 
-  Task<Result<>> add_indexed_buckets(RecordNumber index_record) {
+  Task<Result<>> read_index(RecordNumber index_record) {
     const auto index = co_await read_home_index(volume_, id_.number, index_record);
     if (!index) {
-      co_return co_await require_damage(volume_, index.error());
+      lost_ranges_.emplace_back(0, UINT64_MAX);
+      co_return record_damage(index.error());
+    }
+    if (const Result<> result = co_await check_times_record(volume_, index->fields); !result) {
+      CO_TRY(record_damage(result.error()));
     }
     for (uint64_t key = 0; key != UINT64_MAX;) {
       const HomeLeaf leaf =
           co_await read_home_leaf(volume_, index->root, TreeKind::kDirectory, key);
       if (!leaf.node) {
-        CO_TRY(co_await require_damage(volume_, leaf.node.error()));
+        CO_TRY(record_damage(leaf.node.error()));
+        lost_ranges_.emplace_back(key, leaf.end_key);
       }
       for (const Extent& range : leaf.node.value_or(ExtentNode()).extents) {
-        buckets_.insert(range.value);
+        indexed_buckets_.insert(range.value);
       }
       key = leaf.end_key;
     }
     co_return {};
   }
 
-  Task<Result<>> salvage_bucket(RecordNumber number) {
-    KeptBucket kept{.number = number};
+  // A damaged bucket has the entries that this node has cached, or none.
+  Task<Result<KeptBucket>> read_bucket(RecordNumber number) {
     auto entries = co_await read_home_bucket(volume_, id_.number, number);
-    if (!entries) {
-      CO_TRY(co_await require_damage(volume_, entries.error()));
-      if (!services_.buckets.is_current(number)) {
-        co_return {};
-      }
-      const LockedBucket cached = CO_TRY(co_await services_.buckets.lock(
-          {id_.number, /*is_covered=*/true}, number, LockMode::kExclusive));
-      kept = {.cached_entries = cached->get_entries()};
-      entries = kept.cached_entries;
+    if (entries) {
+      co_return KeptBucket{number, std::move(*entries)};
     }
-    if (entries->empty()) {
-      co_return {};
+    CO_TRY(record_damage(entries.error()));
+    if (!services_.buckets.is_current(number) ||
+        services_.buckets.find_directory(number) != id_.number) {
+      log_warning("the names in bucket {} of directory {} are lost", number, id_.number);
+      co_return KeptBucket();
     }
-    for (const BucketEntry& entry : *entries) {
-      unnamed_children_.erase(entry.inode);
+    const LockedBucket cached = CO_TRY(co_await services_.buckets.lock(
+        {id_.number, /*is_covered=*/true}, number, LockMode::kExclusive));
+    co_return KeptBucket{.entries = cached->get_entries()};
+  }
+
+  // If it became readable again, a later loss of the index could bring its names back.
+  Task<Result<>> erase_bucket(RecordNumber number) {
+    const Result<Metadata> record = co_await read_home_record(volume_, number);
+    if (!record) {
+      CO_TRY(require_damage(record.error()));
+    } else if (decode_bucket(*record, volume_.superblock).value_or(BucketRecord()).directory !=
+               id_.number) {
+      co_return {};  // It may have another owner.
+    }
+    CO_TRY(co_await replace_sector(
+        volume_, volume_.superblock.get_record_offset(number), MetadataType::kFreeRecord,
+        record ? encode_free_record(get_record_history(*record)) : Bytes()));
+    co_return {};
+  }
+
+  // Returns false if the names of `bucket` overlap those of a kept one.
+  bool keep_bucket(KeptBucket bucket) {
+    if (bucket.entries.empty()) {
+      return true;
+    }
+    const uint64_t first_key = get_hash_key(bucket.entries.front().hash);
+    bucket.last_key = get_hash_key(bucket.entries.back().hash);
+    if (const auto next = kept_buckets_.upper_bound(bucket.last_key);
+        next != kept_buckets_.begin() && std::prev(next)->second.last_key >= first_key) {
+      return false;
+    }
+    for (const BucketEntry& entry : bucket.entries) {
+      counter_.add_entry(entry.inode, S_ISDIR(entry.file_type));
       subdirectory_count_ += S_ISDIR(entry.file_type) ? 1 : 0;
     }
-    const uint64_t first_key = get_hash_key(entries->front().hash);
-    kept.last_key = get_hash_key(entries->back().hash);
-    if (const auto next = kept_buckets_.upper_bound(kept.last_key);
-        next != kept_buckets_.begin() && std::prev(next)->second.last_key >= first_key) {
-      co_return make_error(kErrorCorrupt, "bucket {} overlaps another one", number);
+    if (bucket.number != 0) {
+      bucket.entries = {};
     }
-    kept_buckets_.emplace(first_key, std::move(kept));
+    kept_buckets_.emplace(first_key, std::move(bucket));
+    return true;
+  }
+
+  [[nodiscard]] bool is_in_lost_range(const BucketEntry& entry) const {
+    return std::ranges::any_of(lost_ranges_, [key = get_hash_key(entry.hash)](const auto& range) {
+      return range.first <= key && key < range.second;
+    });
+  }
+
+  // For an inode that the scan has not seen. The entry of a damaged one is the only way to it.
+  Task<Result<bool>> is_current_entry(const BucketEntry& entry) {
+    const Result<Metadata> record = co_await read_home_record(volume_, entry.inode.number);
+    if (!record) {
+      CO_TRY(require_damage(record.error()));
+      co_return true;
+    }
+    const Result<InodeRecord> inode = decode_inode(*record, volume_.superblock);
+    co_return inode
+        ? inode->fields.generation == entry.inode.generation && inode->fields.link_count > 0
+        : record->type == MetadataType::kInode;
+  }
+
+  // Returns the number of the removed entries.
+  Task<Result<size_t>> remove_stale_entries(KeptBucket& bucket, bool requires_certainty) {
+    size_t stale_count = 0;
+    std::map<InodeId, uint32_t> name_counts;
+    for (BucketEntry& entry : std::exchange(bucket.entries, {})) {
+      const bool is_current =
+          counter_.is_scanned(entry.inode)
+              ? ++name_counts[entry.inode] <=
+                    counter_.count_missing_names(entry.inode, requires_certainty)
+              : CO_TRY(co_await is_current_entry(entry));
+      if (is_current && is_in_lost_range(entry)) {
+        bucket.entries.push_back(std::move(entry));
+        continue;
+      }
+      if (counter_.is_scanned(entry.inode)) {
+        counter_.add_suspect(entry.inode);  // A rename during the count can have doubled a name.
+      }
+      bucket.number = 0;
+      ++stale_count;
+    }
+    co_return stale_count;
+  }
+
+  // A bucket that an earlier repair has dropped and not erased can be readable again. It
+  // yields to any bucket with fewer stale names.
+  Task<Result<>> salvage_unindexed_buckets() {
+    std::multimap<size_t, KeptBucket> outdated_buckets;
+    for (const RecordNumber number : counter_.list_buckets(id_.number)) {
+      if (indexed_buckets_.contains(number)) {
+        continue;
+      }
+      KeptBucket bucket = CO_TRY(co_await read_bucket(number));
+      const size_t stale_count =
+          CO_TRY(co_await remove_stale_entries(bucket, /*requires_certainty=*/false));
+      if (stale_count == 0) {
+        keep_bucket(std::move(bucket));
+      } else {
+        outdated_buckets.emplace(stale_count, std::move(bucket));
+      }
+    }
+    for (auto& [stale_count, bucket] : outdated_buckets) {
+      count_probe("fs.outdated_bucket_found");
+      CO_TRY(co_await remove_stale_entries(bucket, /*requires_certainty=*/true));
+      keep_bucket(std::move(bucket));
+    }
     co_return {};
   }
 
@@ -157,7 +236,7 @@ class DirectoryRebuilder {
       if (kept.number == 0) {
         const std::shared_ptr<Bucket> bucket =
             services_.buckets.create(id_.number, std::move(*claim++));
-        std::ranges::for_each(kept.cached_entries, std::bind_front(&Bucket::put, bucket));
+        std::ranges::for_each(kept.entries, std::bind_front(&Bucket::put, bucket));
         kept.number = bucket->get_number();
       }
       const uint64_t end = ++next == kept_buckets_.end() ? kHashKeyCount : next->first;
@@ -169,75 +248,59 @@ class DirectoryRebuilder {
     co_return {};
   }
 
-  // Returns a bucket with room for `entry`, to whose name it appends '+' while that exists.
-  Task<Result<LockedBucket>> lock_vacant_name(BucketEntry& entry) {
-    while (true) {
-      entry.hash = CO_TRY(check_and_hash_name(entry.name, volume_.superblock));
-      LockedBucket bucket = CO_TRY(
-          co_await services_.directories.lock_bucket(directory_, entry.hash, LockMode::kExclusive));
-      if (bucket->find(entry.hash, entry.name) != nullptr) {
-        entry.name += '+';
-      } else if (bucket->has_capacity_for(entry.name)) {
-        co_return bucket;
-      } else {
-        RecordClaim claim = CO_TRY(co_await services_.space.claim_record());
-        CO_TRY(co_await services_.directories.split_bucket(directory_, get_hash_key(entry.hash),
-                                                           {&claim, 1}, ClaimContent::kArbitrary,
-                                                           SpacePriority::kRemoval));
-      }
-    }
-  }
-
-  Task<Result<>> add_name(InodeId child) {
-    BucketEntry entry{.name = fmt::format("#{}", child.number), .inode = child};
-    const LockedBucket bucket = CO_TRY(co_await lock_vacant_name(entry));
-    const LockedInode inode = CO_TRY(co_await services_.inodes.lock(child, LockMode::kExclusive));
-    if (!has_parent(inode->get_fields(), id_)) {
-      co_return {};  // It has been moved or removed since the scan.
-    }
-    const Reservation reservation =
-        CO_TRY(co_await services_.space.reserve(0, SpacePriority::kRemoval));
-    // Its name here may have been removed instead of lost. A link count that is too high only
-    // leaks.
-    if (inode->get_fields().has_removed_link) {
-      ++inode->modify_fields().link_count;
-    }
-    directory_->modify_fields().subdirectory_count += inode->is_directory() ? 1 : 0;
-    log_warning("inode {} had no name, and is now {} in directory {}", child.number, entry.name,
-                id_.number);
-    entry.file_type = inode->get_fields().mode & S_IFMT;
-    bucket->put(std::move(entry));
-    co_return {};
-  }
-
   const NamespaceServices& services_;
   Volume& volume_;
+  NameCounter& counter_;
   InodeId id_;
   LockedDirectory directory_;
-  std::set<RecordNumber> buckets_;
-  std::set<InodeId> unnamed_children_;
-  std::map<uint64_t, KeptBucket> kept_buckets_;  // By the hash key of their first name.
+  bool is_damaged_ = false;
+  std::set<RecordNumber> indexed_buckets_;
+  std::vector<RecordNumber> dropped_buckets_;               // The damaged ones among those.
+  std::vector<std::pair<uint64_t, uint64_t>> lost_ranges_;  // Of hash keys that the index has lost.
+  std::map<uint64_t, KeptBucket> kept_buckets_;             // By the hash key of their first name.
   uint32_t subdirectory_count_ = 0;
 };
 
-}  // namespace
-
-Task<Result<>> rebuild_directory(const NamespaceServices& services, InodeId id,
-                                 const bool& is_cancelled) {
-  if (services.volume.superblock.is_converting) {
-    co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
-  }
-  DirectoryRebuilder rebuilder(services, id);
-  CO_TRY(co_await rebuilder.scan_volume(is_cancelled));
+Task<Result<>> rebuild_index(const NamespaceServices& services, NameCounter& counter, InodeId id) {
+  DirectoryRebuilder rebuilder(services, counter, id);
   const Result<> result = co_await rebuilder.rebuild_under_locks();
   // The release makes the kernel forget the lost names.
   services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
-  co_return result;
+  // A directory that has been removed since its repair began can have left unnamed files.
+  co_return !result && result.error().code == ESTALE ? Result<>() : result;
+}
+
+}  // namespace
+
+Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
+                                 InodeId id, const bool& is_cancelled) {
+  if (services.volume.superblock.is_converting) {
+    co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
+  }
+  NameCounter counter(services, id);
+  CO_TRY(co_await counter.scan_records(is_cancelled));
+  CO_TRY(co_await counter.count_names(is_cancelled));
+  CO_TRY(co_await monitor.begin_repair(id));
+  CO_TRY(co_await rebuild_index(services, counter, id));
+  const bool is_never_cancelled = false;
+  CO_TRY(co_await counter.count_names(is_never_cancelled));
+  std::set<InodeId> repaired_directories = monitor.list_unfinished_repairs();
+  for (const auto& [number, damaged] : counter.get_damaged_directories()) {
+    repaired_directories.erase(damaged);
+    CO_TRY(co_await monitor.begin_repair(damaged));
+  }
+  CO_TRY(co_await recover_names(services, counter, repaired_directories));
+  co_return co_await monitor.end_repairs(std::move(repaired_directories));
 }
 
 Task<Result<>> recreate_directory_inode(const NamespaceServices& services, InodeId id,
                                         InodeId parent) {
   const Volume& volume = services.volume;
+  const QuotaLimits limits = CO_TRY(co_await services.quotas.read_stored_limits());
+  InodeFields parent_fields;
+  if (id != kRootInode) {
+    parent_fields = CO_TRY(co_await services.inodes.read_fields(parent));
+  }
   const LockGuard guard =
       CO_TRY(co_await volume.lock(LockType::kInode, id.number, LockMode::kExclusive));
   const Result<Metadata> record = co_await read_home_record(volume, id.number);
@@ -245,17 +308,27 @@ Task<Result<>> recreate_directory_inode(const NamespaceServices& services, Inode
     co_return make_error(kErrorCorrupt, "record {} is valid, and may have another owner",
                          id.number);
   }
-  CO_TRY(co_await require_damage(volume, record.error()));
+  CO_TRY(require_damage(record.error()));
+  CO_TRY(co_await services.space.wait_for_admission(SpacePriority::kUnversioned));
   const Timestamp now = volume.get_timestamp();
-  const InodeFields fields{.generation = id.generation,
-                           .mode = S_IFDIR | S_IRWXU,
-                           .link_count = 1,
-                           .access_time = now,
-                           .change_time = now,
-                           .index_record = id.number,  // Fails every read of the index.
-                           .parent = parent,
-                           .has_format_2 = true};
-  log_warning("recreating the inode of directory {}, with owner root and mode 0700", id.number);
+  InodeFields fields{.generation = id.generation,
+                     .mode = kPrivateDirectoryMode,
+                     .link_count = 1,
+                     .access_time = now,
+                     .change_time = now,
+                     .index_record = id.number,  // Fails every read of the index.
+                     .parent = parent,
+                     .has_format_2 = true,
+                     .history = {volume.snapshots.current_epoch}};
+  restore_project(fields, id, limits, parent_fields.project_id);
+  if (fields.history.epoch > 0) {  // This change has no copy, and so no prune request.
+    services.space.get_retention().add_entry(kLostChangesEntry);
+    CO_TRY(co_await volume.log.commit());
+  }
+  log_warning(
+      "recreating the inode of directory {}, with owner root and mode 0700; then run `rollfs "
+      "quota check --repair`",
+      id.number);
   CO_TRY(co_await replace_sector(volume, volume.superblock.get_record_offset(id.number),
                                  MetadataType::kInode, encode_inode(fields, {})));
   co_return {};

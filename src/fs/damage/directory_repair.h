@@ -1,16 +1,17 @@
 // Rebuilds a damaged directory while the volume is mounted.
 #pragma once
 
-#include "fs/operations/entry_operations.h"
+#include "fs/damage/damage_monitor.h"
 
 namespace rollfs {
 
-// Gives the directory a new index over its readable buckets. A file that has lost its name gets
-// the name #INODE in the same directory. The replaced records leak. Scans all records of the
-// volume, and may be repeated after an interruption. Fails with ECANCELED once `is_cancelled` is
-// true.
-Task<Result<>> rebuild_directory(const NamespaceServices& services, InodeId id,
-                                 const bool& is_cancelled);
+// Gives the directory, if it is damaged, a new index over its readable buckets. The replaced
+// records leak. Then names every inode of the volume that lacks a name: see recover_names(). The
+// directory stays in the list of `monitor` until that has succeeded. Reads all records and
+// directories, and may be repeated after an interruption. Fails with ECANCELED once `is_cancelled`
+// is true.
+Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
+                                 InodeId id, const bool& is_cancelled);
 
 // Replaces the damaged record of a directory with an inode that only root can access. The directory
 // stays damaged until rebuild_directory(). Fails with kErrorCorrupt if the record is valid.

@@ -1,6 +1,8 @@
 #include "fs/damage/file_repair.h"
 
 #include "base/log.h"
+#include "format/repair_rules.h"
+#include "fs/damage/home_reader.h"
 #include "fs/inode/block_reader.h"
 
 namespace rollfs {
@@ -54,14 +56,17 @@ Task<Result<>> repair_xattrs(const NamespaceServices& services, InodeId id) {
   const LockGuard index_guard =
       CO_TRY(co_await volume.lock(LockType::kDirectoryIndex, id.number, LockMode::kExclusive));
   const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
-  const bool is_cached = inode->xattrs.is_loaded();
+  const Result<> loading = co_await inode->xattrs.load();
+  if (!loading) {
+    CO_TRY(require_damage(loading.error()));
+  }
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   InodeFields& fields = inode->modify_fields();
   inode->xattrs.replace(inode->xattrs.get_all());
   reservation = {};
-  if (!is_cached) {
+  if (!loading) {
     fields.change_time = volume.get_timestamp();
-    fields.mode &= volume.superblock.has_acls ? ~uint32_t{S_IRWXG | S_IRWXO} : UINT32_MAX;
+    fields.mode = get_mode_without_acl(fields.mode, volume.superblock);
     volume.kernel_cache.invalidate_attributes(id);
     log_warning("removed the extended attributes of inode {}, whose mode is now {:04o}", id.number,
                 fields.mode & ALLPERMS);

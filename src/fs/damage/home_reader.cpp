@@ -36,12 +36,18 @@ Task<Result<>> read_record_range(const Volume& volume, RecordNumber first, uint6
   const size_t size = superblock.sector_size;
   const uint64_t offset = superblock.get_record_offset(first);
   const Result<Buffer> sectors = co_await volume.disk.read(offset, count * size);
-  if (!sectors && sectors.error().code == EIO && count > 1) {
+  if (!sectors) {
+    CO_TRY(co_await require_read_failure(volume, sectors.error()));
+  }
+  if (!sectors && count > 1) {
     CO_TRY(co_await read_record_range(volume, first, count / 2, batch));
     co_return co_await read_record_range(volume, first + (count / 2), count - (count / 2), batch);
   }
   if (!sectors) {
-    co_return co_await require_damage(volume, sectors.error());
+    if (!is_damage(sectors.error())) {
+      batch.read_status = add_context(sectors.error(), fmt::format("record {}", first));
+    }
+    co_return {};
   }
   for (uint64_t index = 0; index < count; ++index) {
     if (Result<Metadata> record = decode_metadata(sectors->get_span().subspan(index * size, size),
@@ -54,14 +60,16 @@ Task<Result<>> read_record_range(const Volume& volume, RecordNumber first, uint6
 
 }  // namespace
 
-Task<Result<>> require_damage(const Volume& volume, Error error) {
-  if (!is_damage(error)) {
-    co_return Failure(std::move(error));
+Result<> require_damage(const Error& error) {
+  return is_damage(error) ? Result<>() : Failure(error);
+}
+
+Task<Result<>> require_read_failure(const Volume& volume, Error error) {
+  if (error.code != EIO) {
+    co_return require_damage(error);
   }
-  if (error.code == EIO) {
-    CO_TRY(co_await volume.disk.read(volume.superblock.get_heartbeat_offset(volume.slot),
-                                     volume.superblock.sector_size));
-  }
+  CO_TRY(co_await volume.disk.read(volume.superblock.get_heartbeat_offset(volume.slot),
+                                   volume.superblock.sector_size));
   co_return {};
 }
 
@@ -115,7 +123,7 @@ Task<HomeLeaf> read_home_leaf(const Volume& volume, ExtentNode root, TreeKind ki
 Task<Result<>> HomeRecordScanner::load_limit(GroupIndex group) {
   const Result<uint64_t> limit = co_await read_used_record_limit(volume_, group);
   limits_[group] = limit.value_or(volume_.superblock.records_per_group);
-  co_return limit ? Result<>() : co_await require_damage(volume_, limit.error());
+  co_return limit ? Result<>() : co_await require_read_failure(volume_, limit.error());
 }
 
 Task<Result<RecordBatch>> HomeRecordScanner::read_batch(RecordNumber first) {

@@ -7,8 +7,11 @@
 
 namespace rollfs {
 
-// Fails unless `error` is damage. EIO counts as that only while the disk serves another sector.
-Task<Result<>> require_damage(const Volume& volume, Error error);
+// Fails with `error` unless that is damage. Only damage justifies a repair.
+Result<> require_damage(const Error& error);
+// Also accepts EIO while the disk serves another sector. That justifies an entry in the damage
+// list.
+Task<Result<>> require_read_failure(const Volume& volume, Error error);
 
 // Fails with kErrorCorrupt if `number` is invalid, or the record is damaged or unwritten.
 Task<Result<Metadata>> read_home_record(const Volume& volume, RecordNumber number);
@@ -30,6 +33,7 @@ struct RecordBatch {
   std::vector<std::pair<RecordNumber, Metadata>> records;  // The intact ones, also if unused.
   RecordNumber end = 0;  // Where the next batch starts. It skips what a group has never used.
   uint64_t read_size = 0;
+  Result<> read_status;  // An error other than damage, because of which `records` is incomplete.
 };
 
 // Unlike scan_group_records(), it needs no intact bitmap or group header, and can start anywhere.

@@ -20,12 +20,6 @@ Task<Result<>> check_xattrs(const Volume& volume, const InodeFields& fields) {
   co_return {};
 }
 
-Task<Result<>> check_times(const Volume& volume, RecordNumber number) {
-  const Metadata record = CO_TRY(co_await read_home_record(volume, number));
-  CO_TRY(decode_directory_times(record));
-  co_return {};
-}
-
 class PartChecker {
  public:
   PartChecker(const Volume& volume, InodePart part, PartCheck& check)
@@ -61,7 +55,7 @@ class PartChecker {
   Task<Result<>> record_result(const Result<T>& result, DamagedStructure structure,
                                std::string_view name) {
     if (!result) {
-      CO_TRY(co_await require_damage(volume_, result.error()));
+      CO_TRY(co_await require_read_failure(volume_, result.error()));
       if (!check_.damage) {
         check_.damage = {structure,
                          name.empty() ? result.error() : add_context(result.error(), name).value()};
@@ -125,8 +119,8 @@ class PartChecker {
     if (!index) {
       co_return co_await record_result(index, DamagedStructure::kDirectoryContent, "index");
     }
-    if (part_.key == 0 && index->fields.times_record != 0) {
-      const Result<> result = co_await check_times(volume_, index->fields.times_record);
+    if (part_.key == 0) {
+      const Result<> result = co_await check_times_record(volume_, index->fields);
       CO_TRY(co_await record_result(result, DamagedStructure::kDirectoryContent, "times record"));
     }
     const std::vector<Extent> buckets =
@@ -158,7 +152,7 @@ class PartChecker {
 
   Task<Result<>> check_entry(const BucketEntry& entry) {
     if (const Result<> result = co_await check_listed_inode(volume_, entry.inode); !result) {
-      CO_TRY(co_await require_damage(volume_, result.error()));
+      CO_TRY(co_await require_read_failure(volume_, result.error()));
       check_.dangling_entries.push_back(entry);
     }
     co_return {};
@@ -176,6 +170,14 @@ Task<Result<PartCheck>> check_inode_part(const Volume& volume, InodePart part) {
   PartChecker checker(volume, part, check);
   CO_TRY(co_await checker.check_inode());
   co_return check;
+}
+
+Task<Result<>> check_times_record(const Volume& volume, DirectoryIndexFields index) {
+  if (index.times_record != 0) {
+    const Metadata record = CO_TRY(co_await read_home_record(volume, index.times_record));
+    CO_TRY(decode_directory_times(record));
+  }
+  co_return {};
 }
 
 Task<Result<>> check_listed_inode(const Volume& volume, InodeId id) {

@@ -35,6 +35,8 @@ struct PartCheck {
 
 // Takes no lock: see home_reader.h. Fails only with an error that is not damage.
 Task<Result<PartCheck>> check_inode_part(const Volume& volume, InodePart part);
+// Succeeds if `index` has none.
+Task<Result<>> check_times_record(const Volume& volume, DirectoryIndexFields index);
 // Fails unless the record holds the inode `id`, with a link.
 Task<Result<>> check_listed_inode(const Volume& volume, InodeId id);
 

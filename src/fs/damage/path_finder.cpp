@@ -1,6 +1,7 @@
 #include "fs/damage/path_finder.h"
 
 #include <climits>
+#include <filesystem>
 
 namespace rollfs {
 
@@ -20,6 +21,26 @@ Task<Result<BucketEntry>> find_entry_of_inode(const NamespaceServices& services,
   };
   CO_TRY(co_await services.directories.visit_buckets(locked, 0, search_bucket));
   co_return found;
+}
+
+Task<Result<InodeId>> resolve_path(const NamespaceServices& services, std::string path) {
+  InodeId id = kRootInode;
+  for (const std::filesystem::path& component : std::filesystem::path(path).relative_path()) {
+    const uint64_t hash = hash_name(component.native(), services.volume.superblock);
+    const LockedDirectory directory =
+        CO_TRY(co_await services.directories.lock(id, LockMode::kProtectedRead));
+    if (directory->get_fields().is_removed) {
+      co_return make_error(ENOENT);
+    }
+    const LockedBucket bucket = CO_TRY(
+        co_await services.directories.lock_bucket(directory, hash, LockMode::kProtectedRead));
+    const BucketEntry* const entry = bucket->find(hash, component.native());
+    if (entry == nullptr) {
+      co_return make_error(ENOENT);
+    }
+    id = entry->inode;
+  }
+  co_return id;
 }
 
 Task<Result<std::string>> find_path(const NamespaceServices& services, RecordNumber directory,

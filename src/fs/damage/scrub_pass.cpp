@@ -17,15 +17,15 @@ constexpr Duration kMaxRateCredit = 100ms;
 
 // The scrub continues past such a failure of a change. It repeats the change after any other.
 bool is_persistent_failure(const Error& error) {
-  return is_damage(error) || error.code == ENOSPC || error.code == ESTALE || error.code == EBUSY ||
-         error.code == ENAMETOOLONG;
+  return is_damage(error) || error.code == EIO || error.code == ENOSPC || error.code == ESTALE ||
+         error.code == EBUSY || error.code == ENAMETOOLONG || error.code == EDQUOT;
 }
 
 }  // namespace
 
 Task<Result<>> ScrubPass::check_volume() {
-  if (const InodeId id = state_.repaired_directory; id.number != 0) {
-    CO_TRY(co_await run_repair(id, repair_directory(id)));
+  if (state_.options.repairs) {
+    CO_TRY(co_await finish_repairs());
   }
   if (!co_await check_listed_inode(volume_, kRootInode)) {
     const std::optional<Error> cause = CO_TRY(co_await confirm_listed_inode(services_, kRootInode));
@@ -40,6 +40,22 @@ Task<Result<>> ScrubPass::check_volume() {
   std::vector<Task<Result<>>> workers;
   std::generate_n(std::back_inserter(workers), kWorkerCount, [this] { return run_worker(); });
   co_return co_await run_all(volume_.get_loop(), std::move(workers));
+}
+
+Task<Result<>> ScrubPass::finish_repairs() {
+  const InodeId interrupted = state_.repaired_directory;
+  if (interrupted.number != 0) {
+    CO_TRY(co_await run_repair(interrupted, repair_directory(interrupted)));
+  }
+  CO_TRY(co_await monitor_.load_entries());
+  for (const InodeId id : monitor_.list_unfinished_repairs()) {
+    // One repair can finish others. The traversal recreates a damaged inode first.
+    if (id != interrupted && monitor_.list_unfinished_repairs().contains(id) &&
+        co_await read_home_record(volume_, id.number)) {
+      CO_TRY(co_await run_repair(id, repair_directory(id)));
+    }
+  }
+  co_return {};
 }
 
 void ScrubPass::request_stop() {
@@ -114,6 +130,10 @@ Task<Result<>> ScrubPass::read_next_batch() {
       queued_inodes_.insert(number);
     }
   }
+  if (!batch.read_status) {
+    CO_TRY(co_await record_group_failure(superblock.get_group_of(UnitKind::kRecord, batch_end_),
+                                         batch.read_status.error()));
+  }
   batch_end_ = batch.end;
   co_return co_await limit_rate(batch.read_size);
 }
@@ -124,9 +144,13 @@ Task<Result<>> ScrubPass::check_group(GroupIndex group) {
   if (result) {
     co_return {};
   }
-  CO_TRY(co_await require_damage(volume_, result.error()));
-  co_return co_await monitor_.record_damage(
-      {.cause = add_context(result.error(), fmt::format("allocation group {}", group)).value(),
+  CO_TRY(co_await require_read_failure(volume_, result.error()));
+  co_return co_await record_group_failure(group, result.error());
+}
+
+Task<Result<>> ScrubPass::record_group_failure(GroupIndex group, const Error& cause) {
+  return monitor_.record_damage(
+      {.cause = add_context(cause, fmt::format("allocation group {}", group)).value(),
        .key = group});
 }
 
@@ -147,8 +171,8 @@ Task<Result<PartCheck>> ScrubPass::check_part(InodePart part) {
     }
   }
   if (check.damage) {
-    const bool is_repaired = CO_TRY(co_await handle_damage(id, part.key, *check.damage));
-    if (is_repaired) {
+    const bool may_have_changed = CO_TRY(co_await handle_damage(id, part.key, *check.damage));
+    if (may_have_changed) {
       co_return PartCheck{.next_key = part.key, .read_size = check.read_size};
     }
   } else if (check.unverified_block_count > 0 && state_.options.adds_checksums) {
@@ -166,20 +190,22 @@ Task<Result<PartCheck>> ScrubPass::check_part(InodePart part) {
 
 Task<Result<bool>> ScrubPass::handle_damage(InodeId id, uint64_t key, Damage damage) {
   CO_TRY(co_await monitor_.record_damage({.inode = id.number, .cause = damage.cause, .key = key}));
-  if (!state_.options.repairs || damage.structure == DamagedStructure::kFileContent ||
+  if (!state_.options.repairs || !is_damage(damage.cause) ||
+      damage.structure == DamagedStructure::kFileContent ||
       !attempted_repairs_.emplace(id, damage.structure).second) {
     co_return false;
   }
-  co_return co_await run_repair(id, damage.structure == DamagedStructure::kXattrs
-                                        ? repair_xattrs(services_, id)
-                                        : repair_directory(id));
+  CO_TRY(co_await run_repair(id, damage.structure == DamagedStructure::kXattrs
+                                     ? repair_xattrs(services_, id)
+                                     : repair_directory(id)));
+  co_return true;
 }
 
 Task<Result<>> ScrubPass::handle_damaged_inode(InodeId parent, BucketEntry entry, Error cause) {
   const RecordNumber number = entry.inode.number;
-  CO_TRY(co_await monitor_.record_damage(
-      {.inode = number, .cause = std::move(cause), .parent = parent.number}));
-  if (!state_.options.repairs || !S_ISDIR(entry.file_type)) {
+  CO_TRY(
+      co_await monitor_.record_damage({.inode = number, .cause = cause, .parent = parent.number}));
+  if (!state_.options.repairs || !is_damage(cause) || !S_ISDIR(entry.file_type)) {
     co_return {};
   }
   // The check of the new inode then rebuilds the index, also if the scrub has passed its record.
@@ -193,7 +219,7 @@ Task<Result<>> ScrubPass::handle_damaged_inode(InodeId parent, BucketEntry entry
   co_return {};
 }
 
-// The directory is intact before all lost names are back, so only the state shows what is left.
+// The state lets any member finish the repair, also one of release 1.3.0.
 Task<Result<>> ScrubPass::repair_directory(InodeId id) {
   const Mutex::Guard guard = co_await repair_mutex_.lock();
   if (state_.repaired_directory.number != 0 && state_.repaired_directory != id) {
@@ -201,14 +227,14 @@ Task<Result<>> ScrubPass::repair_directory(InodeId id) {
   }
   state_.repaired_directory = id;
   CO_TRY(co_await save_state_());
-  const Result<> result = co_await rebuild_directory(services_, id, is_stopping_);
+  const Result<> result = co_await rebuild_directory(services_, monitor_, id, is_stopping_);
   if (result || is_persistent_failure(result.error())) {
     state_.repaired_directory = {};
   }
   co_return result;
 }
 
-Task<Result<bool>> ScrubPass::run_repair(InodeId id, Task<Result<>> repair) {
+Task<Result<>> ScrubPass::run_repair(InodeId id, Task<Result<>> repair) {
   const Result<> result = co_await repair;
   if (result) {
     ++state_.repair_count;
@@ -217,7 +243,7 @@ Task<Result<bool>> ScrubPass::run_repair(InodeId id, Task<Result<>> repair) {
   } else {
     co_return Failure(result.error());
   }
-  co_return result.has_value();
+  co_return {};
 }
 
 }  // namespace rollfs

@@ -26,19 +26,21 @@ class ScrubPass {
   [[nodiscard]] const ScrubState& get_state() const { return state_; }
 
  private:
+  Task<Result<>> finish_repairs();
   Task<Result<>> limit_rate(uint64_t read_size);
   Task<Result<>> run_worker();
   // Returns the next inode and gives it a cursor, or returns 0 at the end of the volume.
   Task<Result<RecordNumber>> take_next_inode();
   Task<Result<>> read_next_batch();
   Task<Result<>> check_group(GroupIndex group);
+  Task<Result<>> record_group_failure(GroupIndex group, const Error& cause);
   Task<Result<PartCheck>> check_part(InodePart part);
-  // Returns true if it has repaired the damage.
+  // Returns true if it has attempted a repair.
   Task<Result<bool>> handle_damage(InodeId id, uint64_t key, Damage damage);
   Task<Result<>> handle_damaged_inode(InodeId parent, BucketEntry entry, Error cause);
   Task<Result<>> repair_directory(InodeId id);
-  // Returns false if `repair` has failed for a persistent reason.
-  Task<Result<bool>> run_repair(InodeId id, Task<Result<>> repair);
+  // Only logs a persistent failure of `repair`.
+  Task<Result<>> run_repair(InodeId id, Task<Result<>> repair);
 
   const NamespaceServices& services_;
   Volume& volume_;

@@ -1,4 +1,4 @@
-"""An online repair that runs out of inodes fails, and keeps the directory listed until it is complete.
+"""An online repair that runs out of inodes fails, and the directory stays listed until its end.
 
 The only bucket of a directory with FILE_COUNT short names is damaged, and the volume has no free
 inode. The operator removes one file after each failed `scrub --repair`, as the repair needs two

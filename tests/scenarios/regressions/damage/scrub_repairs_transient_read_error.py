@@ -50,7 +50,9 @@ class DiskProxy:
         is_overlapping = any(offset <= block < offset + size for block in self.failing_offsets)
         return opcode <= 3 and is_overlapping and get_time() < self.outage_end
 
-    def forward_frames(self, source, target, is_request: bool, lock) -> None:
+    def forward_frames(
+        self, source: socket.socket, target: socket.socket, is_request: bool, lock: threading.Lock
+    ) -> None:
         with contextlib.suppress(OSError), source.makefile("rb") as stream:
             while prefix := stream.read(4):
                 frame, receiver = stream.read(int.from_bytes(prefix, "little")), target

@@ -1,0 +1,74 @@
+// Compares the link counts of all inodes with the names that they have, on a mounted volume.
+#pragma once
+
+#include "fs/operations/entry_operations.h"
+
+namespace rollfs {
+
+// Returns the directory in which an inode has got its newest name, or 0.
+inline RecordNumber get_parent_number(const InodeFields& fields) {
+  return S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
+}
+
+// The count of an inode is exact only if none of its names changes meanwhile.
+class NameCounter {
+ public:
+  // The caller adds the entries of `rebuilt_directory`. The two long steps fail with ECANCELED once
+  // `is_cancelled` is true.
+  NameCounter(const NamespaceServices& services, InodeId rebuilt_directory)
+      : services_(services), rebuilt_directory_(rebuilt_directory) {}
+
+  // Reads all records from their home, without locks.
+  Task<Result<>> scan_records(const bool& is_cancelled);
+  // Lists each directory that the scan or an entry has shown since the last call. All buckets that
+  // name a damaged directory count as its own, since its repair can keep them.
+  Task<Result<>> count_names(const bool& is_cancelled);
+  void add_entry(InodeId id, bool is_directory);
+  // For an inode that may have lost a name, whatever its count.
+  void add_suspect(InodeId id) { suspects_.insert(id); }
+
+  [[nodiscard]] bool is_scanned(InodeId id) const { return find_inode(id) != nullptr; }
+  [[nodiscard]] bool is_suspect(InodeId id) const { return suspects_.contains(id); }
+  [[nodiscard]] uint32_t get_name_count(InodeId id) const;
+  // Returns how many of the names that the scanned inode `id` lacks can have been in the rebuilt
+  // directory, or with `requires_certainty` must have been there.
+  [[nodiscard]] uint32_t count_missing_names(InodeId id, bool requires_certainty) const;
+  // Returns the inodes with fewer names than links, and the suspects.
+  [[nodiscard]] std::set<InodeId> list_candidates() const;
+  // Returns the scanned buckets with entries that name `directory`, whether indexed or not.
+  [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
+  [[nodiscard]] bool is_counted_directory(InodeId id) const { return directories_.contains(id); }
+  [[nodiscard]] const std::map<RecordNumber, InodeId>& get_damaged_directories() const {
+    return damaged_directories_;
+  }
+
+ private:
+  struct ScannedInode {
+    uint32_t generation = 0;
+    uint32_t name_count = 0;
+    uint32_t link_count = 0;  // 0 if the record holds no linked inode.
+    // Whether its only name is in the rebuilt directory. Empty if the inode does not tell.
+    std::optional<bool> is_child;
+  };
+
+  using Entries = std::vector<std::pair<InodeId, bool>>;  // The arguments of add_entry().
+
+  [[nodiscard]] const ScannedInode* find_inode(InodeId id) const;
+  void add_record(RecordNumber number, const Metadata& record);
+  void add_directory(InodeId id);
+  Task<Result<Entries>> read_listed_entries(InodeId directory);
+  Task<Result<Entries>> read_scanned_entries(RecordNumber directory);
+  Task<Result<>> count_directory(InodeId directory);
+
+  const NamespaceServices& services_;
+  const Superblock& superblock_ = services_.volume.superblock;
+  InodeId rebuilt_directory_;
+  std::map<GroupIndex, std::vector<ScannedInode>> inodes_;      // By the index in the group.
+  std::vector<std::pair<RecordNumber, RecordNumber>> buckets_;  // Directory and record, sorted.
+  std::set<InodeId> directories_{rebuilt_directory_};
+  std::vector<InodeId> pending_directories_;
+  std::map<RecordNumber, InodeId> damaged_directories_;
+  std::set<InodeId> suspects_;
+};
+
+}  // namespace rollfs
