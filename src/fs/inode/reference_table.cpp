@@ -50,11 +50,6 @@ Task<Result<InodeReference>> ReferenceTable::acquire_first(InodeId id) {
     count_probe("fs.reference_to_partly_freed_inode");
     co_return make_error(ESTALE);
   }
-  if (fields.link_count == 0) {
-    // An EX grant to the local reclaimer does not exclude a holder that has yet to rejoin.
-    volume_.locks.try_downconvert(make_lock_name(LockType::kOpen, id.number),
-                                  LockMode::kProtectedRead);
-  }
   if (fields.reclaim_time) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     CO_TRY(co_await volume_.log.wait_for_capacity());
@@ -75,6 +70,13 @@ InodeReference ReferenceTable::insert(InodeId id, LockGuard open_guard) {
   }
   CHECK(reference.generation == id.generation);
   return {*this, id};
+}
+
+InodeReference ReferenceTable::insert_created(InodeId id, LockGuard open_guard) {
+  CHECK(open_guard.get_granted_mode() == LockMode::kExclusive);
+  private_records_.insert(id.number);
+  open_guard.downgrade(LockMode::kProtectedRead);
+  return insert(id, std::move(open_guard));
 }
 
 void ReferenceTable::drop(InodeId id, uint64_t count) {
@@ -117,9 +119,7 @@ std::optional<InodeId> ReferenceTable::find(RecordNumber number) const {
 }
 
 bool ReferenceTable::is_only_holder(InodeId id) const {
-  const auto found = references_.find(id.number);
-  return found != references_.end() &&
-         found->second.open_guard.get_granted_mode() == LockMode::kExclusive;
+  return is_private(id) && references_.contains(id.number);
 }
 
 // Only the reclaimer of an orphan requests EX on the open lock of a referenced inode.
@@ -130,9 +130,10 @@ void ReferenceTable::handle_conflict(LockName name, LockMode requested_mode) {
   }
 }
 
-Task<Result<>> ReferenceTable::prepare_downconversion(LockName /*name*/, LockMode /*granted_mode*/,
+Task<Result<>> ReferenceTable::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
                                                       LockMode /*target_mode*/,
                                                       LockValue& /*value*/) {
+  private_records_.erase(name.number);
   return Result<>();  // The lock covers no data.
 }
 

@@ -1,6 +1,8 @@
 // The inodes that this node references. Each holds its kOpen lock, which keeps it from being freed.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "fs/inode/inode_cache.h"
 
 namespace rollfs {
@@ -36,6 +38,8 @@ class ReferenceTable : private LockHooks {
   Task<Result<InodeReference>> acquire(InodeId id);
   // Adds a reference to an inode that exists. `open_guard` is a PR guard of its kOpen lock.
   InodeReference insert(InodeId id, LockGuard open_guard);
+  // The same for an inode that this node has just created. `open_guard` is an EX guard.
+  InodeReference insert_created(InodeId id, LockGuard open_guard);
   void drop(InodeId id, uint64_t count);
   // Keeps `guard`, of the kDirectoryName lock, until it is replaced or the last reference ends.
   void set_name_guard(RecordNumber number, LockGuard guard);
@@ -43,7 +47,10 @@ class ReferenceTable : private LockHooks {
 
   // Returns the referenced inode with this number, if any. The root is always referenced.
   [[nodiscard]] std::optional<InodeId> find(RecordNumber number) const;
-  // True if this node references the inode and no other node can.
+  // True if this incarnation has created the inode, and no other node has ever referenced it. An EX
+  // lock alone does not show that, since a node that has yet to rejoin holds no lock.
+  [[nodiscard]] bool is_private(InodeId id) const { return private_records_.contains(id.number); }
+  // True if this node references the inode, and it is private.
   [[nodiscard]] bool is_only_holder(InodeId id) const;
   [[nodiscard]] size_t get_count() const { return references_.size(); }
 
@@ -66,6 +73,8 @@ class ReferenceTable : private LockHooks {
   Volume& volume_;
   InodeCache& inodes_;
   boost::unordered_flat_map<RecordNumber, Reference> references_;
+  // Those whose open lock this node has held in EX since it created the inode.
+  boost::unordered_flat_set<RecordNumber> private_records_;
 };
 
 }  // namespace rollfs

@@ -204,8 +204,7 @@ InodeFields make_fields(const Volume& volume, const NewFile& file) {
 }
 
 void pass_first_reference(const NamespaceServices& services, InodeId id, LockGuard open_guard) {
-  open_guard.downgrade(LockMode::kProtectedRead);
-  services.references.insert(id, std::move(open_guard)).pass_to_caller();
+  services.references.insert_created(id, std::move(open_guard)).pass_to_caller();
 }
 
 // Returns nothing if the name can no longer be pending.

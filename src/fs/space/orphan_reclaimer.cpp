@@ -214,12 +214,10 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   const InodeId id = pending.id;
   ListedOrphan orphan{pending};
   pending_orphans_.push_back(orphan);
-  // A predecessor in a live upgrade can have obtained the lock of an adopted orphan for a deferral.
-  const bool was_private = &backlog == &own_backlog_ && is_private(id);
-  Result<> result = co_await reclaim(pending, position, backlog, was_private);
+  Result<> result = co_await reclaim(pending, position, backlog);
   while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await reclaim(pending, position, backlog, was_private);
+    result = co_await reclaim(pending, position, backlog);
   }
   if (result) {
     --orphan_count_;
@@ -228,17 +226,13 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
-// No other node has referenced such an inode since its creation.
-bool OrphanReclaimer::is_private(InodeId id) const {
-  const LockGuard guard = volume_.locks.acquire_if_cached(
-      make_lock_name(LockType::kOpen, id.number), LockMode::kProtectedRead);
-  return guard && guard.get_granted_mode() == LockMode::kExclusive;
-}
-
 Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted) {
   GracePeriod& grace_period = space_.get_grace_period();
   for (bool has_waited = false;;) {
     LockGuard guard = CO_TRY(co_await exclude_references(volume_, orphan.id));
+    if (references_.is_private(orphan.id)) {
+      co_return guard;
+    }
     if (grace_period.may_be_claimed(orphan.id.number)) {
       guard = {};
       ++claimed_count_;
@@ -311,10 +305,9 @@ Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const 
 }
 
 Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
-                                        Backlog& backlog, bool is_private) {
-  const LockGuard open_guard = CO_TRY(co_await (
-      is_private ? exclude_references(volume_, orphan.id)
-                 : lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_)));
+                                        Backlog& backlog) {
+  const LockGuard open_guard =
+      CO_TRY(co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_));
   ++backlog.count;
   const ScopeExit finish([&] {
     --backlog.count;

@@ -87,14 +87,12 @@ class OrphanReclaimer {
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
   Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
-  [[nodiscard]] bool is_private(InodeId id) const;
   // Returns the active period that applies to `orphan`, if any.
   [[nodiscard]] std::optional<GraceKind> choose_grace_kind(const PendingOrphan& orphan,
                                                            bool is_adopted) const;
   Task<Result<DeferralMark>> mark_deferral(InodeId id, GraceKind kind);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
-  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog,
-                         bool is_private);
+  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();
