@@ -11,6 +11,7 @@
 #include "format/group.h"
 #include "format/inode.h"
 #include "format/pending_names.h"
+#include "format/quarantine.h"
 #include "format/quota.h"
 #include "format/slot.h"
 #include "fsck/fsck.h"
@@ -148,6 +149,7 @@ struct CheckContext {
   BlockDevice& disk;
   const Superblock& superblock;
   VolumeReader reader;
+  std::vector<WithheldRange> withheld_ranges;  // A late write may land there.
   ProgressHandler handle_progress;
   bool verifies_data = false;
   FsckReport report;

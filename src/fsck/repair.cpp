@@ -103,6 +103,7 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     bool erases_stale_inodes = !was_interrupted && !has_damaged_log;
     for (bool is_rebuilt = false; !is_rebuilt; erases_stale_inodes = false) {
       RepairContext context(environment, volume_disk, superblock, handle_progress, report);
+      context.withheld_ranges = access.get_view().quarantine.withheld_ranges;
       is_rebuilt = CO_TRY(co_await rebuild_metadata(context, erases_stale_inodes));
     }
     Superblock provisional = superblock;

@@ -11,8 +11,19 @@ Result<UnitRange> RepairAllocator::allocate_units(UnitKind kind, uint64_t max_co
     const uint64_t gap_end =
         has_claim ? claims[cursor.claim_index].first_index : superblock.get_units_per_group(kind);
     if (cursor.unit_index < gap_end) {
-      const UnitRange range{superblock.get_first_unit(cursor.group, kind) + cursor.unit_index,
-                            std::min(max_count, gap_end - cursor.unit_index)};
+      UnitRange range{superblock.get_first_unit(cursor.group, kind) + cursor.unit_index,
+                      std::min(max_count, gap_end - cursor.unit_index)};
+      const uint64_t offset = range.first * kBlockSize;
+      const std::span<const WithheldRange> withheld =
+          find_overlaps(context_->withheld_ranges, {offset, range.count * kBlockSize});
+      // Records are redirected instead.
+      if (kind == UnitKind::kBlock && !withheld.empty()) {
+        if (withheld.front().offset < offset + kBlockSize) {
+          cursor.unit_index += divide_rounding_up(withheld.front().get_end() - offset, kBlockSize);
+          continue;
+        }
+        range.count = (withheld.front().offset - offset) / kBlockSize;
+      }
       cursor.unit_index += range.count;
       return range;
     }

@@ -1,4 +1,4 @@
-// Hands out the units that nothing claims, lowest first.
+// Hands out the units that nothing claims and no quarantine withholds, lowest first.
 #pragma once
 
 #include "fsck/repair_context.h"

@@ -35,6 +35,9 @@ std::vector<DiskRange> list_unavailable_ranges(const Quarantine& quarantine) {
                                 quarantine.withheld_ranges.end());
   for (const Redirection& redirection : quarantine.redirections) {
     ranges.push_back({redirection.location, redirection.size});
+    if (redirection.is_moving()) {
+      ranges.push_back({redirection.destination, redirection.size});
+    }
   }
   return merge_ranges(std::move(ranges));
 }
