@@ -125,7 +125,11 @@ class VolumeRecovery {
           loop, std::bind_front(context_.callbacks.recover_slot, recovery.id.slot), deadline_));
     }
     constexpr size_t kMaxConcurrentReplays = 16;
-    co_return co_await run_all(loop, std::move(replays), kMaxConcurrentReplays);
+    CO_TRY(co_await run_all(loop, std::move(replays), kMaxConcurrentReplays));
+    if (context_.options.ends_quarantine && !view_.quarantine.is_empty()) {
+      co_await context_.request_quarantine({});
+    }
+    co_return {};
   }
 
   MembershipContext& context_;
@@ -155,7 +159,8 @@ Task<Result<NodeId>> run_cold_start(MembershipContext& context, Member candidate
     log_warning("cold start: migrating the volume from protocol {} to {}",
                 format_version(stored_view->active_version), format_version(view.active_version));
   }
-  if (!view.is_clean_shutdown()) {
+  if (!view.is_clean_shutdown() ||
+      (context.options.ends_quarantine && !view.quarantine.is_empty())) {
     VolumeRecovery recovery(context, std::move(view), deadline);
     view = CO_TRY(co_await recovery.run());
   }

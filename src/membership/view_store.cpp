@@ -17,6 +17,14 @@ Task<Result<Buffer>> read_copy(BlockDevice& disk, uint64_t offset, size_t size) 
   co_return content;
 }
 
+// A coordinator that fails during the first write of a view leaves its epoch to the successor, and
+// that write can land later. Only one coordinator ever writes the second copy of an epoch, since
+// its successor finds the first. So if the copies of an epoch differ, the second one is valid.
+bool has_replaced_copy(const std::vector<ViewRecordHeader>& headers) {
+  return headers.front().epoch == headers.back().epoch &&
+         headers.front().body_checksum != headers.back().body_checksum;
+}
+
 }  // namespace
 
 Task<Result<ViewRecordHeader>> ViewStore::read_newest_header() {
@@ -32,7 +40,7 @@ Task<Result<ViewPointer>> ViewStore::read_committed_view(uint64_t committed_epoc
     Error error{kErrorCorrupt, "its only valid copy is not committed"};
     for (const ViewRecordHeader& header : headers) {
       // The write of a view starts only after the one before it is durable.
-      if (header.epoch > committed_epoch && header == headers.front()) {
+      if (header == headers.front() ? header.epoch > committed_epoch : has_replaced_copy(headers)) {
         continue;
       }
       Result<ViewPointer> view = co_await read_record(header);
@@ -64,12 +72,12 @@ Task<Result<bool>> ViewStore::has_intact_other_copy(uint64_t epoch) {
       co_return false;
     }
   }
-  co_return headers.size() == 2;
+  co_return headers.size() == 2 && !has_replaced_copy(headers);
 }
 
 Task<bool> ViewStore::has_older_copy(uint64_t epoch) {
   const Result<std::vector<ViewRecordHeader>> headers = co_await read_headers();
-  co_return headers && headers->back().epoch < epoch;
+  co_return headers && (headers->back().epoch < epoch || has_replaced_copy(*headers));
 }
 
 Task<Result<>> ViewStore::write_view(const View& view) {
@@ -95,6 +103,10 @@ Task<Result<std::vector<ViewRecordHeader>>> ViewStore::read_headers() {
     co_return make_error(kErrorCorrupt, "neither copy of the view record has a valid header");
   }
   std::ranges::sort(headers, std::greater(), &ViewRecordHeader::epoch);
+  if (has_replaced_copy(headers) &&
+      headers.front().offset == get_view_record_offset(superblock_, headers.front().epoch)) {
+    std::swap(headers.front(), headers.back());
+  }
   co_return headers;
 }
 

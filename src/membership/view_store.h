@@ -27,7 +27,7 @@ class ViewStore {
   Task<Result<ViewPointer>> read_view_as_holder();
   // False if the copy that does not hold the view of `epoch` is torn, damaged or newer.
   Task<Result<bool>> has_intact_other_copy(uint64_t epoch);
-  // True if a copy has a view before `epoch`. Reads two sectors.
+  // True if a copy has a view before `epoch`, or one that was never committed. Reads two sectors.
   Task<bool> has_older_copy(uint64_t epoch);
 
   // For the reservation holder. Every earlier view must be durable. Under protocol 1.3 it writes

@@ -56,7 +56,7 @@ def compare_views() -> bool | None:
         held_record = access_image(cluster, VIEW_OFFSETS[0], RECORD_SIZE)
         cluster.control_node(isolated, "isolate")
         time.sleep(0.25)
-        for offset, record in zip(VIEW_OFFSETS, old_records):
+        for offset, record in zip(VIEW_OFFSETS, old_records, strict=True):
             access_image(cluster, offset, data=record)
         wait_until(lambda: read_epoch(cluster, 1) > epoch)
         if "--control" not in sys.argv:
