@@ -2,8 +2,10 @@
 
 #include <set>
 
+#include "wal/log_opening.h"
 #include "wal/log_reader.h"
 #include "wal/metadata_device.h"
+#include "wal/mirrored_ring.h"
 
 namespace rollfs {
 namespace {
@@ -65,6 +67,20 @@ Task<Result<std::vector<DiskRange>>> list_late_write_targets(LogLocation log) {
     ranges.push_back({first_block * kBlockSize, block_count * kBlockSize});
   }
   co_return ranges;
+}
+
+Task<Result<std::vector<DiskRange>>> list_reused_log_targets(LogLocation log,
+                                                             const Quarantine& quarantine) {
+  const Superblock& superblock = log.superblock;
+  const DiskRange log_range{superblock.get_log_offset(log.slot), superblock.log_size};
+  if (!superblock.has_format_2 || find_overlaps(quarantine.withheld_ranges, log_range).empty()) {
+    co_return {};
+  }
+  const LogHeader header = CO_TRY(co_await read_closed_log_header(log));
+  if (!header.is_ring_initialized || header.replays.empty()) {
+    co_return {};
+  }
+  co_return co_await find_last_write_window(log, header.replays.back().log_id);
 }
 
 }  // namespace rollfs

@@ -10,4 +10,9 @@ namespace rollfs {
 // That also covers an earlier replayer. Fails as plan_replay() does.
 Task<Result<std::vector<DiskRange>>> list_late_write_targets(LogLocation log);
 
+// For the closed log of a joining node. If `quarantine` withholds it, returns the ranges that must
+// be redirected so that a late write of its last owner can hit only one copy of a new entry.
+Task<Result<std::vector<DiskRange>>> list_reused_log_targets(LogLocation log,
+                                                             const Quarantine& quarantine);
+
 }  // namespace rollfs

@@ -127,10 +127,21 @@ Task<Result<>> Incarnation::join() {
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
   apply_secrets();
   CO_TRY(co_await disk_features_->repair_superblock());
+  CO_TRY(co_await protect_reused_log());
   if (dependencies_.options.restart || dependencies_.previous_key != 0) {
     filesystem_->start_grace_period();
   }
   co_return co_await start_filesystem();
+}
+
+Task<Result<>> Incarnation::protect_reused_log() {
+  const std::shared_ptr<const View> view = membership_->get_view();
+  std::vector<DiskRange> ranges = CO_TRY(
+      co_await list_reused_log_targets({dependencies_.environment.loop, get_volume_disk(),
+                                        dependencies_.superblock, membership_->get_node_id().slot},
+                                       view->quarantine));
+  co_await membership_->quarantine_ranges(std::move(ranges));
+  co_return {};
 }
 
 Task<Result<>> Incarnation::start_filesystem() {

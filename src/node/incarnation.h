@@ -91,6 +91,7 @@ class Incarnation {
   void apply_secrets();
   Task<> follow_secrets();
   void create_upper_layers();
+  Task<Result<>> protect_reused_log();
   Task<Result<>> start_filesystem();
   void apply_view(const std::shared_ptr<const View>& view);
   Task<Result<>> recover_slot(SlotIndex slot);

@@ -64,7 +64,10 @@ Task<Result<LogHeader>> start_new_log(LogLocation log, LogHeader previous, uint6
     std::vector<DiskWrite> writes;
     add_mirrored_ring_writes(writes, log, 0,
                              Buffer::copy_from(encode_empty_ring(log.superblock, log.slot)));
-    CO_TRY(co_await write_all(log.loop, log.disk, std::move(writes)));
+    // One at a time, so that a failure leaves a late write for only one of the copies.
+    for (DiskWrite& write : writes) {
+      CO_TRY(co_await log.disk.write(write.offset, std::move(write.data), Durability::kDurable));
+    }
   }
   CO_TRY(co_await write_log_header(log, header));
   co_return header;

@@ -13,6 +13,11 @@ inline uint64_t get_log_copy_distance(const Superblock& superblock) {
   return get_log_ring_size(superblock) / 2 / superblock.sector_size * superblock.sector_size;
 }
 
+// In format 2, the writes of a ring that are in flight end within this size of the completed ones.
+inline uint64_t get_log_window_size(const Superblock& superblock) {
+  return superblock.log_size / 32 / kBlockSize * kBlockSize;
+}
+
 // The log of one slot.
 struct LogLocation {
   EventLoop& loop;

@@ -1,6 +1,7 @@
 #include "wal/metadata_device.h"
 
 #include "disk/medium_error.h"
+#include "disk/verified_write.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -60,8 +61,7 @@ Task<Result<>> MetadataDevice::write_sector(uint64_t offset, const Metadata& met
 
 Task<Result<>> MetadataDevice::write_adjacent_sectors(uint64_t offset,
                                                       std::span<const Metadata> sectors) const {
-  return disk_.write(offset, {encode(offset, superblock_.sector_size, sectors)},
-                     Durability::kDurable);
+  return write_and_verify(disk_, offset, encode(offset, superblock_.sector_size, sectors));
 }
 
 Task<Result<>> MetadataDevice::write_sectors(EventLoop& loop,

@@ -23,7 +23,7 @@ class MetadataDevice {
                                                                         size_t count) const;
   [[nodiscard]] Task<Result<Metadata>> read_intact_sector(uint64_t offset) const;
   [[nodiscard]] Task<Result<Metadata>> read_block(BlockNumber block) const;
-  // The write is durable on return.
+  // The write is durable on return, and has been read back: see write_and_verify().
   [[nodiscard]] Task<Result<>> write_sector(uint64_t offset, const Metadata& metadata) const;
   // As write_sector(), with one command. Only each sector by itself is atomic.
   [[nodiscard]] Task<Result<>> write_adjacent_sectors(uint64_t offset,

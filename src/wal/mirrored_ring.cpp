@@ -65,6 +65,15 @@ class RingImage {
     return position;
   }
 
+  // Returns the end of the last sector that either copy has.
+  [[nodiscard]] uint64_t find_head_position(uint64_t log_id) const {
+    uint64_t position = 0;
+    visit_sectors([&](const LogSector& sector) {
+      position = std::max(position, sector.log_id == log_id ? sector.position + sector_size_ : 0);
+    });
+    return position;
+  }
+
   [[nodiscard]] Result<EntriesByPosition> parse_entries(uint64_t log_id) const {
     std::map<uint64_t, const LogSector*> by_position;
     visit_sectors([&](const LogSector& sector) {
@@ -230,6 +239,27 @@ Task<Result<std::optional<std::vector<LogEntry>>>> salvage_mirrored_ring(
     entries.push_back(std::move(next->second.entry));
   }
   co_return entries;
+}
+
+// The completed writes end at most one window before the head, and not after it.
+Task<Result<std::vector<DiskRange>>> find_last_write_window(LogLocation log, uint64_t log_id) {
+  const uint64_t ring_size = get_mirrored_ring_size(log.superblock);
+  RingImage image(log);
+  CO_TRY(co_await image.read(0, ring_size));
+  std::vector<DiskRange> ranges;
+  if (image.find_latest_log_id() > log_id) {
+    co_return ranges;
+  }
+  const uint64_t window_size = get_log_window_size(log.superblock);
+  const uint64_t head_position = image.find_head_position(log_id);
+  const uint64_t end_position = head_position + window_size;
+  for (uint64_t position = head_position - std::min(head_position, window_size);
+       position < end_position; position += ranges.back().size) {
+    const uint64_t ring_offset = position % ring_size;
+    ranges.push_back({get_mirrored_ring_offset(log.superblock, log.slot, 1) + ring_offset,
+                      std::min(end_position - position, ring_size - ring_offset)});
+  }
+  co_return ranges;
 }
 
 }  // namespace rollfs

@@ -8,10 +8,8 @@ constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 
 }  // namespace
 
-void StagedBlocks::add(BlockNumber first_block, const Buffer& data,
-                       std::span<const uint64_t> block_hashes) {
+void StagedBlocks::add(BlockNumber first_block, const Buffer& data) {
   CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
-  CHECK(block_hashes.empty() || block_hashes.size() * kBlockSize == data.size());
   const BlockNumber end_block = first_block + (data.size() / kBlockSize);
   split_run(first_block);
   split_run(end_block);
@@ -19,9 +17,8 @@ void StagedBlocks::add(BlockNumber first_block, const Buffer& data,
   for (; next != runs_.end() && next->first < end_block; next = runs_.erase(next)) {
     size_ -= next->second.data.size();
   }
-  runs_.emplace_hint(next, first_block, Run{data, {block_hashes.begin(), block_hashes.end()}});
+  runs_.emplace_hint(next, first_block, Run{data});
   size_ += data.size();
-  is_verifiable_ &= !block_hashes.empty() && size_ <= kMaxHashedBlockCount * kBlockSize;
 }
 
 void StagedBlocks::split_run(BlockNumber block) {
@@ -37,10 +34,6 @@ void StagedBlocks::split_run(BlockNumber block) {
   const size_t head_size = head_count * kBlockSize;
   Run tail{.data = head.data.slice(head_size, head.data.size() - head_size)};
   head.data = head.data.slice(0, head_size);
-  if (is_verifiable_) {
-    tail.hashes.assign(head.hashes.begin() + static_cast<ptrdiff_t>(head_count), head.hashes.end());
-    head.hashes.resize(head_count);
-  }
   runs_.emplace_hint(next, block, std::move(tail));
 }
 
@@ -74,23 +67,6 @@ std::vector<DiskWrite> StagedBlocks::take_writes() && {
     }
   }
   return writes;
-}
-
-void StagedBlocks::describe_in(LogEntry& entry, uint32_t sector_size) const {
-  if (!is_verifiable_ || runs_.empty()) {
-    return;
-  }
-  entry.parity.resize(sector_size);
-  std::vector<HashedBlocks>& ranges = entry.hashed_blocks;
-  for (const auto& [first_block, run] : runs_) {
-    add_to_parity(entry.parity, run.data.get_span());
-    // Metadata separates the groups, so adjacent ranges always belong to one group.
-    if (ranges.empty() || ranges.back().first_block + ranges.back().hashes.size() != first_block) {
-      ranges.push_back({.first_block = first_block});
-    }
-    std::vector<uint64_t>& hashes = ranges.back().hashes;
-    hashes.insert(hashes.end(), run.hashes.begin(), run.hashes.end());
-  }
 }
 
 }  // namespace rollfs

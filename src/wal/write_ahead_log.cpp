@@ -52,7 +52,7 @@ Task<Result<>> WriteAheadLog::open() {
 // Every entry must be at home.
 Task<Result<>> WriteAheadLog::restart_ring() {
   header_ = CO_TRY(co_await start_new_log(location_, header_, next_sequence_, environment_.random));
-  head_position_ = header_.tail_position;
+  head_position_ = durable_position_ = header_.tail_position;
   next_retention_position_ = 0;
   home_progress_.notify_all();
   co_return {};
@@ -62,6 +62,10 @@ Task<Result<>> WriteAheadLog::close() {
   CO_TRY(co_await checkpoint());
   CHECK(unwritten_.empty());
   tasks_.cancel_all();
+  if (const Result<> result = co_await check_not_restored(location_, header_); !result) {
+    fail(result.error());
+    co_return result;
+  }
   co_return co_await close_log(location_, header_);
 }
 
@@ -92,14 +96,34 @@ Task<Result<SectorPtr>> WriteAheadLog::load_sector(uint64_t offset) {
   co_return std::make_shared<Sector>(offset, std::move(content));
 }
 
+Task<Result<SectorPtr>> WriteAheadLog::overwrite_sector(uint64_t offset, Metadata content) {
+  CHECK(content.version > 0);
+  const auto sector = std::make_shared<Sector>(offset, Metadata{.version = content.version - 1});
+  sector->pending_ = std::move(content);
+  overwritten_sectors_.push_back(sector);
+  updated_sectors_.push_back(sector);
+  ++change_count_;
+  schedule_commit();
+  tasks_.spawn(finish_overwrite(sector));
+  while (!failure_ && !sector->is_checkpointed()) {
+    co_await home_progress_.wait();
+  }
+  CO_TRY(get_status());
+  co_return sector;
+}
+
+// fail() reports any error.
+Task<> WriteAheadLog::finish_overwrite(SectorPtr sector) {
+  std::ignore = co_await commit_and_write_home(sector);
+  std::erase(overwritten_sectors_, sector);
+}
+
 Task<Result<SectorPtr>> WriteAheadLog::replace_damaged_sector(uint64_t offset, MetadataType type,
                                                               Bytes payload) {
   // The time in nanoseconds exceeds any version counted from 0, so no replay undoes this.
   const auto version =
       static_cast<uint64_t>(environment_.loop.get_wall_time().time_since_epoch().count());
-  Metadata content{type, version, std::move(payload)};
-  CO_TRY(co_await device_.write_sector(offset, content));
-  co_return std::make_shared<Sector>(offset, std::move(content));
+  return overwrite_sector(offset, {type, version, std::move(payload)});
 }
 
 void WriteAheadLog::mark_dirty(Serializable& object) {
@@ -165,9 +189,8 @@ void WriteAheadLog::set_retained(const SectorPtr& sector, bool is_retained) {
   }
 }
 
-void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data,
-                                 std::span<const uint64_t> block_hashes) {
-  staged_blocks_.add(first_block, data, block_hashes);
+void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
+  staged_blocks_.add(first_block, data);
   schedule_commit();
 }
 
@@ -259,14 +282,6 @@ Task<Result<>> WriteAheadLog::commit() {
   co_return co_await wait_until_durable(std::min(sequence, next_sequence_ - 1));
 }
 
-Task<Result<>> WriteAheadLog::commit_with_proof() {
-  CO_TRY(co_await commit());
-  if (proof_sector_ && proof_sector_->home_version_ < proof_version_) {
-    CO_TRY(co_await write_home(proof_sector_));
-  }
-  co_return {};
-}
-
 // The second caller ends the wait, so that a few threads do not all wait for the timeout.
 void WriteAheadLog::start_shared_commit() {
   if (!commit_deadline_) {
@@ -342,10 +357,6 @@ bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
   for (const SectorPtr& sector : updated_sectors_) {
     update_size += sector->pending_ ? get_encoded_update_size(*sector->pending_) : 0;
   }
-  // Without an update, no home could show a replay that the blocks may have been reused.
-  if (update_size > 0) {
-    staged_blocks_.describe_in(entry, superblock_.sector_size);
-  }
   const auto fits_ring = [&] {
     const uint64_t size = get_framed_size(get_max_entry_size(entry) + update_size, superblock_);
     return head_position_ + size - header_.tail_position <= get_mirrored_ring_size(superblock_);
@@ -383,10 +394,6 @@ bool WriteAheadLog::try_seal_transaction() {
       ++sector->logged_.version;
       sector->logged_sequence_ = entry.sequence;
       entry.updates.push_back({sector->offset_, sector->logged_});
-      if (!entry.hashed_blocks.empty() && entry.updates.size() == 1) {
-        proof_sector_ = sector;
-        proof_version_ = sector->logged_.version;
-      }
     }
   }
   updated_sectors_.clear();
@@ -420,31 +427,50 @@ void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> b
     checkpointer_wakeup_.notify_all();
   }
 
-  SealedTransaction transaction{.sequence = entry.sequence};
-  (entry.hashed_blocks.empty() ? transaction.preceding_writes : transaction.writes) =
-      std::move(block_writes);
-  if (header_.has_format_2()) {
-    add_mirrored_ring_writes(transaction.writes, location_, position, encoded);
-  } else {
-    const uint64_t distance = get_log_copy_distance(superblock_);
-    add_plain_ring_writes(transaction.writes, location_, position, encoded);
-    transaction.has_copy = used_size <= distance;
-    if (transaction.has_copy) {
-      add_plain_ring_writes(transaction.writes, location_, position + distance, encoded);
-    }
+  tasks_.spawn(write_transaction({.sequence = entry.sequence,
+                                  .has_copy = used_size <= get_log_copy_distance(superblock_),
+                                  .position = position,
+                                  .entry = encoded,
+                                  .block_writes = std::move(block_writes)}));
+}
+
+// Keeps the writes in flight within get_log_window_size() of the end of the completed ones.
+Task<Result<>> WriteAheadLog::write_mirrored_entry(const SealedTransaction& transaction) {
+  const uint64_t window_size = get_log_window_size(superblock_);
+  const uint64_t size = transaction.entry.size();
+  while (!failure_ &&
+         transaction.position + std::min(size, window_size) > durable_position_ + window_size) {
+    co_await commit_progress_.wait();
   }
-  tasks_.spawn(write_transaction(std::move(transaction)));
+  for (uint64_t offset = 0; !failure_ && offset < size; offset += window_size) {
+    std::vector<DiskWrite> writes;
+    add_mirrored_ring_writes(writes, location_, transaction.position + offset,
+                             transaction.entry.slice(offset, std::min(size - offset, window_size)));
+    CO_TRY(co_await write_all(environment_.loop, location_.disk, std::move(writes)));
+  }
+  co_return get_status();
+}
+
+Task<Result<>> WriteAheadLog::write_plain_entry(const SealedTransaction& transaction) {
+  std::vector<DiskWrite> writes;
+  add_plain_ring_writes(writes, location_, transaction.position, transaction.entry);
+  if (transaction.has_copy) {
+    add_plain_ring_writes(writes, location_,
+                          transaction.position + get_log_copy_distance(superblock_),
+                          transaction.entry);
+  } else {
+    // The entry can overlap the copy of an earlier one, whose write must not arrive later.
+    CO_TRY(co_await wait_until_durable(transaction.sequence - 1));
+  }
+  co_return co_await write_all(environment_.loop, location_.disk, std::move(writes));
 }
 
 Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
-  Result<> result = co_await write_all(environment_.loop, location_.disk,
-                                       std::move(transaction.preceding_writes));
-  if (result && !transaction.has_copy) {
-    // The entry can overlap the copy of an earlier one, whose write must not arrive later.
-    result = co_await wait_until_durable(transaction.sequence - 1);
-  }
+  Result<> result =
+      co_await write_all(environment_.loop, location_.disk, std::move(transaction.block_writes));
   if (result) {
-    result = co_await write_all(environment_.loop, location_.disk, std::move(transaction.writes));
+    result = co_await (header_.has_format_2() ? write_mirrored_entry(transaction)
+                                              : write_plain_entry(transaction));
   }
   if (result) {
     // Replay stops at the first incomplete entry, so entries become durable in order.
@@ -455,6 +481,7 @@ Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
     co_return;
   }
   durable_sequence_ = transaction.sequence;
+  durable_position_ = transaction.position + transaction.entry.size();
   commit_progress_.notify_all();
   committer_wakeup_.notify_all();
 }
@@ -618,8 +645,9 @@ Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
     Sector& sector = *sectors[index];
     sector.home_version_ = contents[index].version;
     sector.is_being_written_ = false;
-    if (sector.is_checkpointed()) {
-      unwritten_.erase(sector.offset_);
+    if (const auto found = unwritten_.find(sector.offset_);
+        sector.is_checkpointed() && found != unwritten_.end() && found->second.get() == &sector) {
+      unwritten_.erase(found);
     }
   }
   home_progress_.notify_all();
@@ -650,13 +678,25 @@ bool WriteAheadLog::needs_early_checkpoint() const {
   return head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8;
 }
 
+// Other nodes go on from what this one has written, so it watches for a restore while it is idle.
+Task<Result<>> WriteAheadLog::wait_for_entry() {
+  while (head_position_ == header_.tail_position) {
+    if (!co_await checkpointer_wakeup_.wait_until(environment_.loop.get_time() +
+                                                  kCheckpointInterval)) {
+      CO_TRY(co_await check_not_restored(location_, header_));
+    }
+  }
+  co_return {};
+}
+
 Task<> WriteAheadLog::run_checkpointer() {
   const auto is_urgent = [this] {
     return header_.tail_sequence <= checkpoint_target_ || needs_early_checkpoint();
   };
   while (!failure_) {
-    while (head_position_ == header_.tail_position) {
-      co_await checkpointer_wakeup_.wait();
+    if (const Result<> result = co_await wait_for_entry(); !result) {
+      fail(result.error());
+      co_return;
     }
     const TimePoint deadline = environment_.loop.get_time() + kCheckpointInterval;
     while (!is_urgent() && co_await checkpointer_wakeup_.wait_until(deadline)) {
@@ -671,9 +711,10 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   LogHeader header = header_;
   header.tail_position = head_position_;
   header.tail_sequence = next_sequence_;
-  const auto sectors = std::views::values(unwritten_);
+  std::vector<SectorPtr> sectors = overwritten_sectors_;
+  std::ranges::copy(std::views::values(unwritten_), std::back_inserter(sectors));
   std::vector<Task<Result<>>> steps;
-  steps.push_back(write_all_home({sectors.begin(), sectors.end()}));
+  steps.push_back(write_all_home(std::move(sectors)));
   steps.push_back(check_not_restored(location_, header_));
   CO_TRY(co_await run_all(environment_.loop, std::move(steps)));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));

@@ -97,7 +97,11 @@ class WriteAheadLog {
   // Returns the newest state of `count` consecutive sectors, reading them if necessary.
   Task<Result<std::vector<SectorPtr>>> load_sectors(uint64_t offset, size_t count);
   Task<Result<SectorPtr>> load_sector(uint64_t offset);
-  // Writes a sector that cannot be loaded directly home, since replay leaves a damaged home alone.
+  // For a sector whose home is damaged or unwritten, which a replay leaves alone. Returns when
+  // `content` is at home. A log entry names the sector first, so that the write is quarantined if
+  // this node fails. The caller holds the lock of the sector in EX.
+  Task<Result<SectorPtr>> overwrite_sector(uint64_t offset, Metadata content);
+  // The same, with a version that exceeds those in all logs.
   Task<Result<SectorPtr>> replace_damaged_sector(uint64_t offset, MetadataType type, Bytes payload);
 
   void mark_dirty(Serializable& object);
@@ -111,11 +115,9 @@ class WriteAheadLog {
   void set_retained(const SectorPtr& sector, bool is_retained);
   // If the sector at `offset` is retained, has the next checkpoint overwrite its damaged home.
   void rewrite_retained_sector(uint64_t offset);
-  // Writes `data` to newly allocated blocks as part of the running transaction. Pass the
-  // compute_block_hash() of each block only if readers verify it. If every block of a transaction
-  // has one, the commit takes one disk round trip instead of two.
-  void stage_blocks(BlockNumber first_block, const Buffer& data,
-                    std::span<const uint64_t> block_hashes = {});
+  // Writes `data` to newly allocated blocks as part of the running transaction. They are durable
+  // before its entry is written, so a replay never has to tell damaged blocks from torn ones.
+  void stage_blocks(BlockNumber first_block, const Buffer& data);
   // True if the running transaction writes all of the blocks, so that stage_blocks() can replace
   // their data.
   [[nodiscard]] bool has_staged_blocks(BlockNumber first_block, uint64_t count) const {
@@ -142,9 +144,7 @@ class WriteAheadLog {
   void advance_periodic_commit(Duration max_advance);
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
-  // As commit(), and leaves proof of that on the disk. Without it, a replay cannot tell damage to
-  // the blocks of the last entries from a torn commit.
-  Task<Result<>> commit_with_proof();
+  Task<Result<>> commit_with_proof() { return commit(); }
   // The same, but on a busy node first waits for up to 2 ms for the next commit of another caller.
   Task<Result<>> commit_shared();
   void start_shared_commit();
@@ -181,10 +181,10 @@ class WriteAheadLog {
  private:
   struct SealedTransaction {
     uint64_t sequence = 0;
-    bool has_copy = true;
-    // The blocks that a replay cannot verify. They are durable before the entry is written.
-    std::vector<DiskWrite> preceding_writes;
-    std::vector<DiskWrite> writes;
+    bool has_copy = true;  // In format 1.
+    uint64_t position = 0;
+    Buffer entry;
+    std::vector<DiskWrite> block_writes;
   };
 
   [[nodiscard]] bool needs_new_format() const {
@@ -206,13 +206,17 @@ class WriteAheadLog {
   bool try_seal_transaction();
   void append_entry(const LogEntry& entry, std::vector<DiskWrite> block_writes);
   Task<> write_transaction(SealedTransaction transaction);
+  Task<Result<>> write_mirrored_entry(const SealedTransaction& transaction);
+  Task<Result<>> write_plain_entry(const SealedTransaction& transaction);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
   Task<Result<>> wait_until_durable(uint64_t sequence);
 
   Task<> commit_and_flush(uint64_t offset);
+  Task<> finish_overwrite(SectorPtr sector);
   Task<Result<>> trim_ring();
   [[nodiscard]] bool needs_early_checkpoint() const;
   Task<> run_checkpointer();
+  Task<Result<>> wait_for_entry();
   Task<Result<>> write_checkpoint();
   Task<Result<>> write_home(SectorPtr sector);
   Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
@@ -240,18 +244,17 @@ class WriteAheadLog {
 
   // The sectors that are newer than their home, by offset.
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;
+  // Those of overwrite_sector(), which load_sector() must not return before they are at home.
+  std::vector<SectorPtr> overwritten_sectors_;
   std::vector<SectorPtr> retained_sectors_;
   uint64_t next_retention_position_ = 0;  // The first entry from here on repeats those.
-
-  // A sector and its version in the last entry with hashed blocks. At home, they prove it durable.
-  SectorPtr proof_sector_;
-  uint64_t proof_version_ = 0;
 
   CommitSharing sharing_;
   LogHeader header_;  // As on the disk.
   uint64_t head_position_ = 0;
   uint64_t next_sequence_ = 1;
   uint64_t durable_sequence_ = 0;
+  uint64_t durable_position_ = 0;   // The end of that entry.
   uint64_t checkpoint_target_ = 0;  // A caller waits for the tail to pass this sequence.
 
   WaitQueue committer_wakeup_;

@@ -19,8 +19,9 @@ class DirectoryContentionTest : public FilesystemTest {
  protected:
   static constexpr size_t kNodeCount = 48;
   static constexpr Duration kDiskLatency = 2ms;
-  // A lock that passes through all nodes costs each of them a read, a commit and a home write.
-  static constexpr Duration kQueueDuration = kNodeCount * 3 * kDiskLatency;
+  // A lock that passes through all nodes costs each of them a read, a commit, a home write and its
+  // verification.
+  static constexpr Duration kQueueDuration = kNodeCount * 4 * kDiskLatency;
 
   void create_directories(const SimulatedClusterOptions& options) {
     start_cluster(options);
@@ -133,8 +134,10 @@ TEST_F(DirectoryContentionTest, NoSplitWaitsForTheIndexLockOfALostNode) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/0s) / 1ms, 2500);
 }
 
+// A request that queues meanwhile can be withdrawn twice, for 1.2 s in all.
 TEST_F(DirectoryContentionTest, NoSplitStartsWhileANodeIsASuspect) {
-  EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1000);
+  EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1500);
+  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 0);
 }
 
 TEST_F(DirectoryContentionTest, EndOfSharingDoesNotMakeReadersWaitForALostNode) {

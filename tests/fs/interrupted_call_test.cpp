@@ -73,11 +73,17 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
 
   // The reversion during the absence makes a second execution visible.
   void run_interruptions(const Change& change) {
-    for (size_t step = 1;; ++step) {
+    // The steps include background work, so one attempt can finish in fewer than the others.
+    constexpr size_t kFinishedAttemptCount = 4;
+    for (size_t step = 1, finished_count = 0;; ++step) {
       SCOPED_TRACE(testing::Message() << "step " << step);
       PendingCall call(get_node(kCaller), change.start());
       if (!run_steps(call, step)) {
-        break;
+        if (++finished_count == kFinishedAttemptCount) {
+          break;
+        }
+        ASSERT_TRUE(change.try_revert());
+        continue;
       }
       ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
       const bool was_durable = change.try_revert();

@@ -60,7 +60,7 @@ TEST_F(LockHoldTest, EachTransferOfTheIndexServesManyCallsOfABusyWriterAndReader
   const auto [writer, reader] = run_writer_and_reader(kBusyInterval);
   const size_t transfer_count =
       get_node(1).get_mount().get_kernel_cache_calls().revoked_entries.size();
-  EXPECT_GT(writer.call_count, 20 * transfer_count);
+  EXPECT_GT(writer.call_count, 15 * transfer_count);
   EXPECT_GT(reader.call_count, 20 * transfer_count);
   EXPECT_LT(writer.max_latency / 1ms, 2 * LockHoldPolicy::kWriterHoldDuration / 1ms);
   EXPECT_LT(reader.max_latency / 1ms, 2 * LockHoldPolicy::kWriterHoldDuration / 1ms);

@@ -43,7 +43,7 @@ TEST_F(WhiteoutTest, TakesTheNameOfAFileOrADirectory) {
 
 TEST_F(WhiteoutTest, IsAtomicAcrossACrash) {
   std::set<bool> outcomes;
-  for (Duration delay = 0ms; delay < 12ms; delay += 500us) {
+  for (Duration delay = 0ms; delay < 24ms; delay += 500us) {
     ASSERT_OK(observer_.write_file("/file", "data"));
     {
       const PendingCall call(caller_, rename_with_whiteout("file", "target"));

@@ -1,6 +1,5 @@
 #include "wal/log_fixture.h"
 
-#include "base/block_hash.h"
 #include "base/checksum.h"
 #include "wal/replay.h"
 
@@ -65,9 +64,7 @@ void LogTest::update_sector(const SectorPtr& sector, std::string_view text) {
 }
 
 void LogTest::stage_block(size_t index, uint64_t value) {
-  const Buffer block = make_block(value);
-  const uint64_t hash = compute_block_hash(block.get_span(), superblock_.get_checksum_seed());
-  log_->stage_blocks(get_block_number(index), block, {&hash, 1});
+  log_->stage_blocks(get_block_number(index), make_block(value));
 }
 
 Metadata LogTest::read_metadata(uint64_t offset) {

@@ -34,7 +34,7 @@ class LogTest : public testing::TestWithParam<uint64_t> {
   [[nodiscard]] BlockNumber get_block_number(size_t index) const;
   SectorPtr load_sector(size_t index);
   void update_sector(const SectorPtr& sector, std::string_view text);
-  // Stages make_block(`value`) with its hash.
+  // Stages make_block(`value`).
   void stage_block(size_t index, uint64_t value);
 
   // Direct access to the image.

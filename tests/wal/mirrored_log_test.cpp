@@ -1,6 +1,8 @@
-// The log of format 2: commits in one round trip, and replay after torn writes and damage.
+// The log of format 2: commits, and replay after torn writes and damage.
+#include "base/block_hash.h"
 #include "sim_cluster/bad_sector_device.h"
 #include "wal/log_fixture.h"
+#include "wal/mirrored_ring.h"
 #include "wal/replay.h"
 
 namespace rollfs {
@@ -67,6 +69,67 @@ class MirroredLogTest : public LogTest {
     return run_task(log_->commit());
   }
 
+  // The same as release 1.3.0 does it: the entry has the hashes and the parity of the blocks, and
+  // is written concurrently with them. Every entry of `log_` must be at home.
+  Result<> commit_hashed_value(uint64_t value) {
+    const LogHeader header = read_log_header();
+    if (std::exchange(hashed_log_id_, header.log_id) != header.log_id) {
+      hashed_entry_count_ = 0;
+    }
+    const uint64_t sequence = header.tail_sequence + hashed_entry_count_;
+    const uint64_t position =
+        header.tail_position + (hashed_entry_count_ * get_hashed_entry_size());
+    ++hashed_entry_count_;
+    LogEntry entry{.log_id = header.log_id,
+                   .sequence = sequence,
+                   .durable_sequence = sequence - 1,
+                   .hashed_blocks = {{.first_block = get_block_number(2 * value)}},
+                   .parity = Bytes(GetParam())};
+    const Buffer block = make_block(value);
+    std::vector<DiskWrite> writes;
+    for (const size_t index : {0, 1}) {
+      entry.updates.push_back(
+          {get_sector_offset(index), make_metadata(read_home(index).version + hashed_entry_count_,
+                                                   fmt::format("{:<300}", value))});
+      entry.hashed_blocks.front().hashes.push_back(
+          compute_block_hash(block.get_span(), superblock_.get_checksum_seed()));
+      add_to_parity(entry.parity, block.get_span());
+      writes.push_back({get_block_number((2 * value) + index) * kBlockSize, {block}});
+    }
+    const Buffer sectors = Buffer::copy_from(encode_log_sectors(
+        encode_unpadded_log_entry(entry, superblock_), position, header, superblock_, kSlot));
+    EXPECT_EQ(sectors.size(), get_hashed_entry_size());
+    add_mirrored_ring_writes(writes, {get_loop(), *device_, superblock_, kSlot}, position, sectors);
+    return run_task(write_all(get_loop(), *device_, std::move(writes)));
+  }
+
+  // Commits with `commit`, which tears at random, and replays.
+  void check_torn_commits(const std::function<Result<>(uint64_t)>& commit) {
+    std::set<bool> outcomes;
+    for (uint64_t value = 2; value < 200; value += 2) {
+      uint64_t loss_percent = 0;
+      crash_node();
+      ASSERT_OK(replay());
+      tear_writes([&](uint64_t /*offset*/) { return generate_below(100) >= loss_percent; });
+      ASSERT_OK(open_log());
+      ASSERT_OK(commit(value - 1));
+      loss_percent = generate_below(50);
+      const bool is_acknowledged = commit(value).has_value();
+      const uint64_t log_id = log_->get_log_id();
+      crash_node();
+      ASSERT_OK(replay());
+      const bool is_applied = read_value() == value;
+      ASSERT_TRUE(is_applied || (!is_acknowledged && read_value() == value - 1));
+      EXPECT_EQ(require_value(run_task(read_last_replayed_sequence(
+                    {get_loop(), *device_, superblock_, kSlot}, log_id))),
+                is_applied ? 2 : 1);
+      if (!is_acknowledged) {
+        outcomes.insert(is_applied);
+      }
+    }
+    EXPECT_EQ(outcomes.size(), 2);
+  }
+
   // Fails the test unless the commit of the returned value is complete at home.
   uint64_t read_value() {
     const Metadata home = read_home(0);
@@ -103,7 +166,8 @@ class MirroredLogTest : public LogTest {
       }
     }
   }
-  static uint64_t get_entry_size() { return (GetParam() == 512 ? 3 : 2) * GetParam(); }
+  static uint64_t get_entry_size() { return (GetParam() == 512 ? 2 : 1) * GetParam(); }
+  static uint64_t get_hashed_entry_size() { return get_entry_size() + GetParam(); }
 
   // Returns a function that restores the log, the two sectors and the blocks of `value`.
   std::function<void()> save_image(uint64_t value) {
@@ -121,40 +185,115 @@ class MirroredLogTest : public LogTest {
       }
     };
   }
+
+  uint64_t hashed_log_id_ = 0;
+  uint64_t hashed_entry_count_ = 0;  // Of that log.
 };
 
 INSTANTIATE_TEST_SUITE_P(SectorSizes, MirroredLogTest, testing::Values(512, 4096));
 
-TEST_P(MirroredLogTest, CommitTakesOneRoundTripUnlessABlockLacksItsHash) {
+TEST_P(MirroredLogTest, CommitTakesOneRoundTripAfterItsBlocks) {
   constexpr Duration kLatency = 20ms;
   disk_.set_latency(kLatency, 0ms);
   const SectorPtr sector = load_sector(0);
   for (const int64_t round_trip_count : {1, 2, 1}) {
     update_sector(sector, std::to_string(round_trip_count));
-    stage_block(0, 1);
     if (round_trip_count == 2) {
-      log_->stage_blocks(get_block_number(1), make_block(1));
+      stage_block(0, 1);
     }
     const Duration start_time = simulator_->get_elapsed_time();
     const uint64_t write_count = disk_.get_statistics().write_count;
     ASSERT_OK(run_task(log_->commit()));
     EXPECT_EQ((simulator_->get_elapsed_time() - start_time) / kLatency, round_trip_count);
-    EXPECT_EQ(disk_.get_statistics().write_count - write_count, 3);
+    EXPECT_EQ(disk_.get_statistics().write_count - write_count, 1 + round_trip_count);
   }
 }
 
-TEST_P(MirroredLogTest, OneDamagedSectorOfTheLogOrTheLastBlocksLosesNothing) {
+TEST_P(MirroredLogTest, EntryWithDamagedBlocksIsApplied) {
+  ASSERT_OK(commit_value(1));
+  const Metadata expected = load_sector(0)->get_content();
+  crash_node();
+  damage_byte(get_block_number(2) * kBlockSize);
+  damage_byte(get_block_number(3) * kBlockSize);
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_home(0), expected);
+}
+
+TEST_P(MirroredLogTest, CheckpointAndReplayRepeatADroppedHomeWrite) {
+  for (const uint64_t value : {1, 2}) {
+    ASSERT_OK(commit_value(value));
+    bool is_dropped = false;
+    disk_.get_sector_faults().set_dropped_writes([&](uint64_t offset, ByteSpan /*data*/) {
+      return offset == get_sector_offset(0) && !std::exchange(is_dropped, true);
+    });
+    if (value == 1) {
+      ASSERT_OK(run_task(log_->checkpoint()));
+    } else {
+      crash_node();
+      ASSERT_OK(replay());
+    }
+    disk_.get_sector_faults().clear_faults();
+    EXPECT_TRUE(is_dropped);
+    EXPECT_EQ(read_value(), value);
+  }
+}
+
+TEST_P(MirroredLogTest, LogKeepsAnUpdateWhoseHomeWritesAreAllDropped) {
+  ASSERT_OK(commit_value(1));
+  disk_.get_sector_faults().set_dropped_writes(
+      [this](uint64_t offset, ByteSpan /*data*/) { return offset == get_sector_offset(0); });
+  EXPECT_EQ(get_error_code(run_task(log_->checkpoint())), EIO);
+  crash_node();
+  disk_.get_sector_faults().clear_faults();
+  ASSERT_OK(replay());
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_P(MirroredLogTest, LastWriteWindowCoversTheWritesInFlightOfALargeEntry) {
+  const uint64_t ring_size = get_mirrored_ring_size(superblock_);
+  for (uint64_t position = 0; position < ring_size / 2; position += (ring_size / 7) + GetParam()) {
+    crash_node();
+    ASSERT_OK(replay());
+    std::vector<uint64_t> held_offsets;
+    bool is_holding = false;
+    tear_writes([&](uint64_t offset) {
+      const bool is_held = is_holding && offset >= get_ring_offset(1, position) &&
+                           offset <= get_ring_offset(1, ring_size - 1);
+      if (is_held) {
+        held_offsets.push_back(offset);
+      }
+      return !is_held;
+    });
+    ASSERT_OK(open_log());
+    is_holding = true;
+    for (const SectorPtr& sector : require_value(
+             run_task(log_->load_sectors(get_sector_offset(2), ring_size / GetParam() / 2)))) {
+      update_sector(sector, fmt::format("{:{}}", position, superblock_.get_payload_capacity()));
+    }
+    ASSERT_FALSE(run_task(log_->commit()));
+    const uint64_t log_id = log_->get_log_id();
+    crash_node();
+    const std::vector<DiskRange> window = merge_ranges(require_value(
+        run_task(find_last_write_window({get_loop(), *device_, superblock_, kSlot}, log_id))));
+    ASSERT_FALSE(held_offsets.empty());
+    for (const uint64_t offset : held_offsets) {
+      ASSERT_FALSE(find_overlaps(window, {offset, GetParam()}).empty()) << offset;
+    }
+  }
+}
+
+TEST_P(MirroredLogTest, OneDamagedSectorOfTheLogOrTheLastHashedBlocksLosesNothing) {
   const uint64_t value = fill_ring() + 3;
   const uint64_t log_offset = superblock_.get_log_offset(kSlot);
   const Bytes old_log = disk_.read_image(log_offset, superblock_.log_size);
   const uint64_t tail_position = read_log_header().tail_position;
   for (const uint64_t next_value : {value - 2, value - 1, value}) {
-    ASSERT_OK(commit_value(next_value));
+    ASSERT_OK(commit_hashed_value(next_value));
   }
   std::vector<uint64_t> offsets;
   for (const size_t index : {0, 1}) {
     offsets.push_back(get_log_header_offset(superblock_, kSlot, index));
-    for (uint64_t distance = 0; distance <= 3 * get_entry_size(); distance += GetParam()) {
+    for (uint64_t distance = 0; distance <= 3 * get_hashed_entry_size(); distance += GetParam()) {
       offsets.push_back(get_ring_offset(index, tail_position + distance));
     }
     for (uint64_t offset = 0; offset < kBlockSize; offset += GetParam()) {
@@ -243,38 +382,21 @@ TEST_P(MirroredLogTest, SalvageWithoutHeadersFindsTheLatestLogAndKeepsAZeroedHom
 }
 
 TEST_P(MirroredLogTest, TornCommitIsAppliedWhollyOrNotAtAll) {
-  std::set<bool> outcomes;
-  for (uint64_t value = 2; value < 200; value += 2) {
-    uint64_t loss_percent = 0;
-    crash_node();
-    ASSERT_OK(replay());
-    tear_writes([&](uint64_t /*offset*/) { return generate_below(100) >= loss_percent; });
-    ASSERT_OK(open_log());
-    ASSERT_OK(commit_value(value - 1));
-    loss_percent = generate_below(50);
-    const bool is_acknowledged = commit_value(value).has_value();
-    const uint64_t log_id = log_->get_log_id();
-    crash_node();
-    ASSERT_OK(replay());
-    const bool is_applied = read_value() == value;
-    ASSERT_TRUE(is_applied || (!is_acknowledged && read_value() == value - 1));
-    EXPECT_EQ(require_value(run_task(
-                  read_last_replayed_sequence({get_loop(), *device_, superblock_, kSlot}, log_id))),
-              is_applied ? 2 : 1);
-    if (!is_acknowledged) {
-      outcomes.insert(is_applied);
-    }
-  }
-  EXPECT_EQ(outcomes.size(), 2);
+  check_torn_commits([this](uint64_t value) { return commit_value(value); });
+  EXPECT_EQ(probes_.get_count("wal.entry_without_its_blocks"), 0);
+}
+
+TEST_P(MirroredLogTest, TornCommitWithHashesIsAppliedWhollyOrNotAtAll) {
+  check_torn_commits([this](uint64_t value) { return commit_hashed_value(value); });
   EXPECT_GT(probes_.get_count("wal.data_sector_rebuilt"), 0);
   EXPECT_GT(probes_.get_count("wal.entry_without_its_blocks"), 0);
 }
 
 // The lock has moved, and another file now has a block that differs in one sector.
 TEST_P(MirroredLogTest, EntryWithADamagedHomeIsAppliedWithoutWritingItsBlocks) {
-  ASSERT_OK(commit_value(1));
-  const Metadata expected = load_sector(1)->get_content();
-  ASSERT_OK(run_task(log_->flush_sector(get_sector_offset(0))));
+  ASSERT_OK(commit_hashed_value(1));
+  const Metadata expected = make_metadata(kInitialRecordVersion + 1, fmt::format("{:<300}", 1));
+  write_metadata(get_sector_offset(0), expected);
   const uint64_t block_offset = get_block_number(2) * kBlockSize;
   damage_byte(block_offset);
   const Bytes reused_block = disk_.read_image(block_offset, kBlockSize);
@@ -289,7 +411,7 @@ TEST_P(MirroredLogTest, EntryWithADamagedHomeIsAppliedWithoutWritingItsBlocks) {
 }
 
 TEST_P(MirroredLogTest, EntryWithUnreadableBlocksIsApplied) {
-  ASSERT_OK(commit_value(1));
+  ASSERT_OK(commit_hashed_value(1));
   crash_node();
   const std::set<uint64_t> offsets{get_block_number(2) * kBlockSize,
                                    get_block_number(3) * kBlockSize};
@@ -299,7 +421,7 @@ TEST_P(MirroredLogTest, EntryWithUnreadableBlocksIsApplied) {
 }
 
 TEST_P(MirroredLogTest, InterruptedReplayStillRebuildsTheDataSector) {
-  ASSERT_OK(commit_value(1));
+  ASSERT_OK(commit_hashed_value(1));
   damage_byte(get_block_number(3) * kBlockSize);
   erase_sector(get_ring_offset(0, 0));
   const auto restore_image = save_image(1);

@@ -90,7 +90,7 @@ TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
     started_count_ = acknowledged_count_ = last_operation;
   }
   EXPECT_GT(probes_.get_count("wal.entry_after_gap"), 0);
-  EXPECT_EQ(probes_.get_count("wal.entry_without_its_blocks") > 0, superblock_.has_format_2);
+  EXPECT_EQ(probes_.get_count("wal.entry_without_its_blocks"), 0);
 }
 
 }  // namespace

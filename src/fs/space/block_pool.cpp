@@ -137,7 +137,7 @@ std::vector<Checksum> BlockPool::stage_blocks(BlockNumber first_block, const Buf
                                               bool has_checksums) {
   const std::vector<uint64_t> hashes =
       compute_block_hashes(has_checksums ? data.get_span() : ByteSpan(), superblock_);
-  log_.stage_blocks(first_block, data, hashes);
+  log_.stage_blocks(first_block, data);
   return to_checksums(hashes);
 }
 

@@ -1,8 +1,11 @@
 #include "membership/quarantine/keeper.h"
 
+#include "base/copy_bytes.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "disk/verified_write.h"
 #include "disk/zero_filling_read.h"
+#include "format/sector.h"
 #include "membership/quarantine/transition.h"
 #include "rpc/protocol_version.h"
 #include "runtime/combinators.h"
@@ -15,6 +18,32 @@ constexpr Duration kClockCommitInterval = 5min;
 constexpr int kImmediateAttemptCount = 3;
 // The first round moves the redirections home, and the second one frees their spare space.
 constexpr int kEndingRoundCount = 2;
+
+// As a replay does, a move home keeps each sector of a group that has a higher version there. Only
+// a disk that has lost a write to the spare space can cause that.
+Task<Result<Buffer>> read_moved_content(BlockDevice& disk, const Superblock& superblock,
+                                        Redirection move) {
+  Buffer content = CO_TRY(co_await read_or_zero_fill(disk, move.location, move.size));
+  if (move.destination != move.offset || move.offset < superblock.get_group_offset(0)) {
+    co_return content;
+  }
+  const Buffer home = CO_TRY(co_await read_or_zero_fill(disk, move.offset, move.size));
+  content = Buffer::copy_from(content.get_span());
+  for (size_t position = 0; position < move.size; position += superblock.sector_size) {
+    const MutableByteSpan sector =
+        content.get_mutable_span().subspan(position, superblock.sector_size);
+    const ByteSpan home_sector = home.get_span().subspan(position, superblock.sector_size);
+    const uint64_t offset = move.offset + position;
+    const Result<Metadata> moved = decode_metadata(sector, superblock.volume_id, offset);
+    const Result<Metadata> stored = decode_metadata(home_sector, superblock.volume_id, offset);
+    if (moved && stored && stored->version > moved->version) {
+      log_error("the spare copy of the sector at offset {} has version {} instead of {}", offset,
+                moved->version, stored->version);
+      copy_bytes(home_sector, sector.begin());
+    }
+  }
+  co_return content;
+}
 
 }  // namespace
 
@@ -139,10 +168,11 @@ std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& ba
 // A copy that may have been repeated has made its destination useless.
 Task<Result<>> QuarantineKeeper::copy_range(Redirection move,
                                             std::vector<DiskRange>& failed_ranges) {
-  const Result<Buffer> content = co_await read_or_zero_fill(disk_, move.location, move.size);
+  const Result<Buffer> content = co_await read_moved_content(disk_, superblock_, move);
   const TimePoint issue_time = loop_.get_time();
   if (!content || !co_await disk_.write(move.destination, {*content}, Durability::kDurable) ||
-      disk_.may_have_repeated_write(issue_time)) {
+      disk_.may_have_repeated_write(issue_time) ||
+      !co_await verify_stored_data(disk_, move.destination, *content)) {
     count_probe("quarantine.copy_failed");
     failed_ranges.push_back({move.offset, move.size});
   }

@@ -1,14 +1,7 @@
-"""After the disk has dropped one acknowledged write of pending names, no created name is absent.
-
-A node creates a file among scratch files, so its name stays pending. It is killed after the call
-has returned, and another node replays its log. A proxy drops that node's write of the record.
---control drops nothing.
-"""
+"""A proxy of the disk that drops one write, unless the scenario runs with --control."""
 
 import contextlib
-import errno
 import os
-import signal
 import socket
 import struct
 import subprocess
@@ -18,15 +11,19 @@ from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 from disk_image import SECTOR_SIZE, access_image, get_disk_url
-from fault_cluster import BINARY, Cluster, exit_with_verdict
-
-PENDING_NAMES_TYPE = (15).to_bytes(2, "little")
+from fault_cluster import BINARY, Cluster
 
 
 class LossyDisk:
-    """A proxy that acknowledges the first write of a sector that `must_drop`, and does not store it."""
+    """Acknowledges the first write of a sector that `must_drop`, and does not store it."""
 
-    def __init__(self, cluster: Cluster, must_drop: Callable[[bytes], bool]) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        must_drop: Callable[[bytes], bool],
+        includes_spare_space: bool = False,
+    ) -> None:
+        self.includes_spare_space = includes_spare_space
         self.cluster, self.must_drop, self.drop_count = cluster, must_drop, 0
         self.listener = socket.create_server(("127.0.0.1", 0))
         threading.Thread(target=self.accept_connections, daemon=True).start()
@@ -47,7 +44,9 @@ class LossyDisk:
             return
         for position in range(0, size, SECTOR_SIZE):
             span = slice(25 + position, 25 + position + SECTOR_SIZE)
-            if not self.drop_count and self.must_drop(bytes(frame[span])):
+            is_home_write = int.from_bytes(frame[span][16:24], "little") == offset + position
+            is_eligible = is_home_write or self.includes_spare_space
+            if is_eligible and not self.drop_count and self.must_drop(bytes(frame[span])):
                 frame[span] = access_image(self.cluster, offset + position, SECTOR_SIZE)
                 self.drop_count += 1
 
@@ -78,39 +77,3 @@ class LossyDisk:
             finally:
                 self.daemon.terminate()
         subprocess.run(["umount", "--lazy", mountpoint], stderr=subprocess.DEVNULL)
-
-
-def create_file(path: str) -> int:
-    return os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
-
-
-def main() -> int:
-    with Cluster(1, "128M") as cluster:
-        process_group = os.getpgid(cluster.wait_until_healthy()[0]["pid"])
-        os.mkdir(cluster.get_path(0, "work"))
-        disk = LossyDisk(
-            cluster, lambda sector: sector[4:6] == PENDING_NAMES_TYPE and b"job.lock" in sector
-        )
-        with disk.mount() as mountpoint:
-            for index in range(200):  # Shares the directory.
-                path = f"{mountpoint if index % 2 else cluster.get_path(0)}/work/scratch-{index}"
-                descriptor = create_file(path)
-                os.unlink(path)
-                os.close(descriptor)
-            descriptor = create_file(cluster.get_path(0, "work/job.lock"))
-            os.killpg(process_group, signal.SIGKILL)
-            with contextlib.suppress(OSError):
-                os.close(descriptor)
-            try:
-                actual = os.listdir(f"{mountpoint}/work")
-            except OSError as error:
-                actual = errno.errorcode[error.errno]
-        if disk.drop_count != int("--control" not in sys.argv):
-            return 2
-    print(f"exit status of fsck={cluster.fsck_result.returncode}")
-    print(f"names after the create: expected=['job.lock'] or EIO {actual=}")
-    return int(actual not in (["job.lock"], "EIO"))
-
-
-if __name__ == "__main__":
-    exit_with_verdict(main)
