@@ -7,6 +7,7 @@
 #include "cli/bench_command.h"
 #include "cli/cluster_command.h"
 #include "cli/command.h"
+#include "cli/decimal_options.h"
 #include "cli/disk_command.h"
 #include "cli/freeze_command.h"
 #include "cli/fsck_command.h"
@@ -81,6 +82,7 @@ int main(int argument_count, char** arguments) {
   add_cluster_command(app, action);
   add_bench_command(app, action);
   add_generate_command(app, action);
+  require_decimal_options(app);
 
   // Set last, because a subcommand inherits the footer that exists when it is added.
   app.footer(R"(Examples:

@@ -249,7 +249,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     state.may_have_synchronous_descriptor &= state.open_count++ > 0;
     state.may_have_synchronous_descriptor |= (flags & O_DSYNC) != 0;  // O_SYNC includes this bit.
     writable_pages_.add_descriptor(inode, flags, request.header.pid);
-  } else if (request.is_page_read() && is_snapshot_inode(table_.get_inode(inode).id)) {
+  } else if ((request.is_page_read() || request.header.opcode == FUSE_READLINK) &&
+             is_snapshot_inode(table_.get_inode(inode).id)) {
     shared_state_.inodes_with_pages.insert(inode);  // They end with the snapshot.
   } else if (request.is_page_read() && !table_.get_inode(inode).is_immutable) {
     shared_state_.inodes_with_pages.insert(inode);
