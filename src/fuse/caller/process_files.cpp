@@ -18,6 +18,31 @@
 #include "fuse/caller/file_identity.h"
 
 namespace rollfs {
+namespace {
+
+// The files of a process are empty once its main thread has exited. Sets `thread_id` to the owner
+// of the result.
+std::ifstream open_maps(const std::filesystem::path& process_directory, std::string& thread_id) {
+  thread_id = process_directory.filename();
+  std::ifstream lines(process_directory / "maps");
+  if (lines.is_open() && lines.peek() == EOF) {
+    for (const std::filesystem::path& task : list_proc_directory(process_directory / "task")) {
+      thread_id = task.filename();
+      if (lines = std::ifstream(task / "maps"); lines.peek() != EOF) {
+        break;
+      }
+    }
+  }
+  return lines;
+}
+
+// The mode of a link in map_files is that with which its file was opened.
+bool was_opened_for_writing(const std::string& link) {
+  struct stat status{};
+  return ::lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0;
+}
+
+}  // namespace
 
 std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
@@ -51,7 +76,8 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
   // Each line is: addresses, permissions, offset, device, inode, path.
   const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
   std::vector<FileMapping> mappings;
-  std::ifstream lines(process_directory / "maps");
+  std::string thread_id;
+  std::ifstream lines = open_maps(process_directory, thread_id);
   for (std::string line; std::getline(lines, line);) {
     const std::string_view numbers = std::string_view(line).substr(0, line.find('/'));
     const bool is_on_device = numbers.find(device_field) != std::string_view::npos;
@@ -67,13 +93,13 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
         permissions >> mapping.file_offset >> device_text >> std::dec >> mapping.inode_number >>
         std::ws;
     mapping.is_shared = permissions.ends_with('s');
-    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
+    // The directory of a thread has map_files only directly below /proc.
+    const std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id,
+                                         mapping.begin_address, mapping.end_address);
+    mapping.is_shared_and_writable =
+        mapping.is_shared && (permissions.at(1) == 'w' || was_opened_for_writing(link));
     if (!is_on_device) {
-      // The directory of a thread has map_files only directly below /proc.
-      const CachedStatus file = identify_file(
-          fmt::format("/proc/{}/map_files/{:x}-{:x}", process_directory.filename().native(),
-                      mapping.begin_address, mapping.end_address),
-          device);
+      const CachedStatus file = identify_file(link, device);
       if (file.device != device) {
         continue;
       }
