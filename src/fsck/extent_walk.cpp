@@ -1,5 +1,6 @@
 #include "fsck/extent_walk.h"
 
+#include "disk/medium_error.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -70,8 +71,8 @@ Task<Result<>> verify_file_data(const CheckContext& context, std::vector<Extent>
   for (const Extent& extent : extents) {
     for (uint64_t index = 0; index < extent.checksums.size(); index += kReadBlockCount) {
       const Extent part = extent.clip_to(extent.key + index, extent.key + index + kReadBlockCount);
-      const Buffer data =
-          CO_TRY(co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize));
+      const Buffer data = CO_TRY(classify_medium_error(
+          co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize)));
       CO_TRY(verify_extent(context.superblock, part, data.get_span()));
     }
   }

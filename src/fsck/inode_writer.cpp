@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "disk/zero_filling_read.h"
 #include "format/extent_root.h"
 #include "format/record_copy.h"
 #include "format/repair_rules.h"
@@ -53,8 +54,8 @@ Task<Result<>> InodeWriter::prepare_inode(const InodeRewrite& rewrite) {
 // The blocks precede the records, because a later repair can read a bucket that no index lists.
 Task<Result<>> InodeWriter::write_inode() {
   for (const auto& [source, target] : std::exchange(staged_copies_, {})) {
-    const Buffer data =
-        CO_TRY(co_await context_.disk.read(source * kBlockSize, target.count * kBlockSize));
+    const Buffer data = CO_TRY(
+        co_await read_or_zero_fill(context_.disk, source * kBlockSize, target.count * kBlockSize));
     CO_TRY(co_await context_.disk.write(target.first * kBlockSize, {data}, Durability::kDurable));
   }
   for (const auto& [block, data] : std::exchange(staged_blocks_, {})) {

@@ -1,13 +1,15 @@
 #include "membership/heartbeat_area.h"
 
+#include "disk/zero_filling_read.h"
+
 namespace rollfs {
 namespace {
 
 Task<Result<Bytes>> read_range(BlockDevice& disk, uint64_t offset, uint64_t end_offset) {
   Bytes bytes;
   for (; offset < end_offset; offset += BlockDevice::kMaxTransferSize) {
-    const Buffer buffer = CO_TRY(
-        co_await disk.read(offset, std::min(end_offset - offset, BlockDevice::kMaxTransferSize)));
+    const Buffer buffer = CO_TRY(co_await read_or_zero_fill(
+        disk, offset, std::min(end_offset - offset, BlockDevice::kMaxTransferSize)));
     append_bytes(bytes, buffer.get_span());
   }
   co_return bytes;

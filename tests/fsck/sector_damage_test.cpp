@@ -63,12 +63,28 @@ class DamageTrial {
   }
   ~DamageTrial() { cluster_.kill_all_nodes(); }
 
-  Result<> run_trial() {
+  Result<> run_trial(bool is_unreadable = false) {
     end_nodes();
-    const std::string description = damage_random_sector();
+    const std::string description =
+        is_unreadable ? make_random_sector_unreadable() : damage_random_sector();
     Result<> result = check_damaged_volume();
     if (result && cluster_.get_superblock().has_format_2) {
       result = check_repaired_volume();
+    }
+    return result ? result : add_context(result.error(), description);
+  }
+
+  Result<> run_offline_trial() {
+    end_nodes();
+    cluster_.kill_all_nodes();
+    const std::string description = make_random_sector_unreadable();
+    SimulatedProcess& process = cluster_.get_tool_process();
+    const auto disk = cluster_.get_disk().open_device(process);
+    const Result<RepairReport> report =
+        cluster_.get_simulator().run_task(process, repair_volume(process.get_environment(), *disk));
+    Result<> result = report ? cluster_.run_fsck() : Failure(report.error());
+    if (result) {
+      result = cluster_.start_all_nodes();
     }
     return result ? result : add_context(result.error(), description);
   }
@@ -202,6 +218,14 @@ class DamageTrial {
     return fmt::format("{} in {} at offset {}", kind, structure, offset);
   }
 
+  std::string make_random_sector_unreadable() {
+    const auto offsets_by_structure = sectors_.group_by_structure();
+    const auto& [structure, offsets] = choose_element(offsets_by_structure);
+    const uint64_t offset = choose_element(offsets);
+    cluster_.get_disk().get_sector_faults().add_unreadable_sector(offset);
+    return fmt::format("medium error in {} at offset {}", structure, offset);
+  }
+
   // Fails if a call has returned anything but the expected result or an error of damage. That
   // may affect one path, to which it sets `failed_path`.
   Result<> read_and_compare_tree(SimulatedNode& node, std::optional<std::string>& failed_path) {
@@ -290,6 +314,22 @@ TEST(SectorDamageTest, GivesNoWrongResultAndNoOutage) {
         << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
   print_probe_counts();
+}
+
+TEST(SectorDamageTest, MediumErrorGivesNoWrongResultAndNoOutage) {
+  const SeedSelection selection(1, 40);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(DamageTrial(seed, /*format=*/2).run_trial(/*is_unreadable=*/true))
+        << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
+}
+
+TEST(SectorDamageTest, MediumErrorDoesNotStopTheOfflineRepair) {
+  const SeedSelection selection(1, 40);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(DamageTrial(seed, /*format=*/2).run_offline_trial())
+        << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
 }
 
 TEST(SectorDamageTest, FindsWrongDataInFormat1) {

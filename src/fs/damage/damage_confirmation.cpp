@@ -14,8 +14,8 @@ Task<Result<LockGuard>> lock_home_inode(const NamespaceServices& services, Recor
   const Result<Metadata> record = co_await read_home_record(volume, number);
   const std::optional<Metadata> copy = services.inodes.find_record_copy(number, guard);
   if (copy && (record ? record->version < copy->version : is_damage(record.error()))) {
-    CO_TRY(co_await volume.get_device().write_sector(volume.superblock.get_record_offset(number),
-                                                     *copy));
+    CO_TRY(
+        co_await volume.log.overwrite_sector(volume.superblock.get_record_offset(number), *copy));
     count_probe("fs.inode_restored_from_copy");
     log_warning("restored the damaged inode {} from its copy in memory", number);
   }

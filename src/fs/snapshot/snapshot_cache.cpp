@@ -1,6 +1,7 @@
 #include "fs/snapshot/snapshot_cache.h"
 
 #include "base/probe.h"
+#include "disk/zero_filling_read.h"
 #include "fs/damage/home_reader.h"
 #include "fs/inode/block_reader.h"
 #include "fs/operations/attribute_operations.h"
@@ -136,7 +137,7 @@ Task<Result<Metadata>> SnapshotCache::read_cached_home(Epoch snapshot, RecordNum
   const auto range =
       CO_TRY(co_await homes_.find_or_load(make_snapshot_number(snapshot, first), [&] {
         return and_then(
-            volume_.disk.read(superblock.get_record_offset(first),
+            read_or_zero_fill(volume_.disk, superblock.get_record_offset(first),
                               std::min(kHomeRangeSize, remaining_count * size)),
             [](Buffer sectors) { return std::make_shared<HomeRange>(std::move(sectors)); });
       }));

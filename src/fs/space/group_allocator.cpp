@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/log.h"
+#include "disk/zero_filling_read.h"
 #include "fs/space/withheld_blocks.h"
 #include "runtime/combinators.h"
 
@@ -137,8 +138,8 @@ Task<Result<uint64_t>> GroupAllocator::read_stale_version(GroupIndex group, Unit
   if (offset < window.offset || offset >= window.offset + window.content.size()) {
     const uint64_t remaining_size =
         (superblock_.get_bitmap_sector_count(kind) - sector_index) * superblock_.sector_size;
-    Buffer content =
-        CO_TRY(co_await volume_.disk.read(offset, std::min(remaining_size, kBitmapReadAheadSize)));
+    Buffer content = CO_TRY(co_await read_or_zero_fill(
+        volume_.disk, offset, std::min(remaining_size, kBitmapReadAheadSize)));
     window = {offset, std::move(content)};
   }
   const ByteSpan sector =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "disk/zero_filling_read.h"
 #include "format/group.h"
 
 namespace rollfs {
@@ -18,8 +19,8 @@ Task<Result<>> scan_batch(const Volume& volume, RecordNumber first, ByteSpan bit
   if (count == 0) {
     co_return {};
   }
-  const Buffer sectors = CO_TRY(co_await volume.disk.read(superblock.get_record_offset(first),
-                                                          count * superblock.sector_size));
+  const Buffer sectors = CO_TRY(co_await read_or_zero_fill(
+      volume.disk, superblock.get_record_offset(first), count * superblock.sector_size));
   for (uint64_t index = 0; index < count; ++index) {
     const Result<Metadata> record = decode_metadata(
         sectors.get_span().subspan(index * superblock.sector_size, superblock.sector_size),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "disk/zero_filling_read.h"
 #include "format/sector.h"
 #include "runtime/combinators.h"
 
@@ -16,7 +17,7 @@ constexpr uint64_t kScanSize = kMiB;
 // A damaged sector of this volume counts too.
 Task<Result<bool>> has_metadata(BlockDevice& disk, const Superblock& layout, uint64_t offset,
                                 uint64_t size) {
-  const Buffer buffer = CO_TRY(co_await disk.read(offset, size));
+  const Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk, offset, size));
   for (uint64_t position = 0; position < size; position += layout.sector_size) {
     const Result<Metadata> sector =
         decode_metadata(buffer.get_span().subspan(position, layout.sector_size), layout.volume_id,
