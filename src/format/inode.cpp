@@ -20,6 +20,7 @@ constexpr uint32_t kFlagDefersData = 1U << 7;
 constexpr uint32_t kFlagSealed = 1U << 10;
 constexpr uint32_t kFlagSealsOnClose = 1U << 11;
 constexpr uint32_t kFlagProjectRoot = 1U << 12;
+constexpr uint32_t kFlagConverted = kFlagProjectRoot;  // In a regular file.
 constexpr uint32_t kFlagRemovedLink = 1U << 13;
 constexpr uint32_t kFlagTemporary = 1U << 14;
 constexpr uint32_t kFlagZerosPastEnd = 1U << 15;
@@ -107,6 +108,7 @@ uint32_t encode_flags(const InodeFields& fields) {
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
              (fields.is_temporary ? kFlagTemporary : 0) |
              (fields.seals_on_close ? kFlagSealsOnClose : 0) |
+             (fields.is_converted ? kFlagConverted : 0) |
              (fields.is_project_root ? kFlagProjectRoot : 0);
   }
   return flags;
@@ -129,7 +131,8 @@ void decode_extension(const DiskInodeExtension& extension, uint32_t flags, Inode
   fields.has_zeros_past_end = (flags & kFlagZerosPastEnd) != 0;
   fields.is_sealed = (flags & kFlagSealed) != 0;
   fields.seals_on_close = (flags & kFlagSealsOnClose) != 0;
-  fields.is_project_root = (flags & kFlagProjectRoot) != 0;
+  fields.is_project_root = !S_ISREG(fields.mode) && (flags & kFlagProjectRoot) != 0;
+  fields.is_converted = S_ISREG(fields.mode) && (flags & kFlagConverted) != 0;
   fields.write_intent = extension.write_intent;
   fields.xattr_checksum = extension.xattr_checksum;
   fields.project_id = extension.project_id;

@@ -70,6 +70,7 @@ struct InodeFields {
   bool is_sealed = false;        // The data and the size never change again.
   bool seals_on_close = false;   // Also in a directory, for its new files.
   bool is_project_root = false;  // A directory that does not share the project of its parent.
+  bool is_converted = false;     // A regular file that was created on format 1.
   // Regular files only. The mount that may have writable pages of the file, or 0.
   uint32_t write_intent = 0;
   uint32_t data_version = 0;    // Regular files only. Each change of the data raises it. It wraps.

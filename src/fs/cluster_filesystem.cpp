@@ -5,6 +5,7 @@
 #include "fs/inode/content_version.h"
 #include "fs/operations/handle_operations.h"
 #include "fs/operations/interrupted_calls.h"
+#include "fs/operations/lost_descendants.h"
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/seal_operations.h"
 #include "fs/operations/xattr_operations.h"
@@ -353,7 +354,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     InodeReference reference = CO_TRY(co_await references_.acquire(id));
     const InodeFields fields = CO_TRY(co_await inodes_.read_fields(id));
-    CO_TRY(co_await losses_.withdraw_deferral(id, fields));
+    CO_TRY(co_await losses_.withdraw_obsolete_intent(id, fields));
     if (fields.link_count == 0) {
       CO_TRY(co_await files_.restore_cached_data(id));
       volume_.kernel_cache.drop_idle_references(id);
@@ -667,11 +668,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag) override {
-    return losses_.withdraw_write_intent(id, mount_tag);
+    return losses_.withdraw_write_intent(id, mount_tag, IntentKind::kMapping);
   }
 
   Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time) override {
-    return losses_.record_data_loss(id, failure_time);
+    CO_TRY(co_await losses_.record_data_loss(id, failure_time));
+    co_return co_await flag_ancestors(services_, id);
   }
 
   Task<Result<>> acknowledge_data_loss(InodeId id) override {
@@ -683,10 +685,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id) override {
-    if (is_snapshot_inode(id)) {
-      co_return std::nullopt;
-    }
-    co_return co_await losses_.read_lost_offset(id);
+    return is_snapshot_inode(id) ? snapshot_namespace_.read_lost_offset(id)
+                                 : inodes_.read_lost_offset(id);
   }
 
   Task<Result<>> accept_lost_data(InodeId id) override { return losses_.accept_lost_data(id); }
@@ -696,9 +696,17 @@ class AssembledFilesystem final : public ClusterFilesystem {
       co_return {};
     }
     const bool has_lost_data = CO_TRY(co_await read_lost_offset(id)).has_value();
-    files_.get_deferred_writes().protect_data(id);
-    CO_TRY(co_await scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); }));
+    CO_TRY(co_await commit_file(id));
     co_return has_lost_data ? make_error(EIO) : co_await losses_.report_data_loss(id);
+  }
+
+  Task<Result<>> commit_file(InodeId id) override {
+    files_.get_deferred_writes().protect_data(id);
+    return scratch_.confirm_name_before(id, [=, this] { return files_.synchronize(id); });
+  }
+
+  [[nodiscard]] bool may_acknowledge_loss(InodeId id) const override {
+    return losses_.may_acknowledge_loss(id);
   }
 
   Task<Result<>> synchronize_entries(InodeId directory) override {
@@ -778,7 +786,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};
   DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
-  DataLossOperations losses_{volume_, inodes_};
+  DataLossOperations losses_{volume_, space_, inodes_};
   DeferredCreations deferred_creations_{log_};
   NamespaceServices services_{volume_,  space_,   inodes_,      references_,
                               files_,   buckets_, directories_, times_,

@@ -37,6 +37,7 @@ struct Attributes {
   Timestamp change_time;
   // How long the caller may cache these attributes, unless KernelCache invalidates them earlier.
   Duration max_cache_duration = Duration::max();
+  bool is_empty_after_loss = false;  // Only release 1.3.0 leaves a lost offset in an empty file.
 
   bool operator==(const Attributes&) const = default;
 };
@@ -138,6 +139,8 @@ struct WriteOptions {
   // The data comes from a mapping. It is cut off at the end of the file, never forwarded, and
   // never deferred.
   bool is_store = false;
+  bool must_be_readable = false;  // Fails with EIO if the data would follow a lost offset.
+  bool may_be_deferred = true;    // False for a part of a call, whose repetition would skip it.
   // If not empty, holds the data, optionally with zeros up to a multiple of the block size. The
   // filesystem may overwrite those, and keep it instead of making a copy.
   Buffer shared_data;
@@ -154,7 +157,9 @@ struct PageRun {
 };
 
 // What has become of a file since Filesystem::record_data_loss().
-enum class LostFileState : uint8_t { kIncomplete, kTruncated, kRemoved };
+enum class LostFileState : uint8_t { kIncomplete, kTruncated, kReported, kRemoved };
+
+enum class IntentKind : uint8_t { kMapping, kDeferral };
 
 enum class SeekTarget : uint8_t { kData, kHole };
 
@@ -262,6 +267,9 @@ class KernelCache {
   [[nodiscard]] virtual bool has_pages(InodeId /*id*/) const { return false; }
   // Returns when no page of the file is cached.
   virtual Task<> invalidate_pages(InodeId id) = 0;
+  // The same before a change of the data under this node's lock, which page reads wait for. Does
+  // nothing if a page may be dirty, since its write-back needs that lock.
+  virtual Task<> drop_clean_pages(InodeId /*id*/) { return {}; }
   // Another node waits for a pinned file. Starts to make Filesystem::unpin_file() possible.
   virtual void recall_file(InodeId /*id*/) {}
   // Returns when no cached name resolves to `id`, which another node may then rename or remove.
@@ -283,7 +291,7 @@ class KernelCache {
 
   [[nodiscard]] virtual OpenCounts get_open_counts(InodeId /*id*/) const { return {}; }
   [[nodiscard]] virtual std::vector<InodeId> list_open_files() const { return {}; }
-  // True if the file has lost data on this node, which its inode may not show yet.
+  // True if the file has lost data on this node, and its inode may not show that yet.
   [[nodiscard]] virtual bool has_unreported_loss(InodeId /*id*/) const { return false; }
   // Returns the referenced inodes of all snapshots.
   [[nodiscard]] virtual std::vector<InodeId> list_snapshot_inodes() const { return {}; }
@@ -304,9 +312,11 @@ class KernelCache {
 
   // Returns the value, never 0, that identifies this mount in the intents of deferred writes.
   virtual uint32_t get_deferral_tag() { return 1; }
-  // True if `tag` is that value, and no earlier incarnation has lost a change of the file.
-  [[nodiscard]] virtual bool can_withdraw_intent(InodeId /*id*/, uint32_t /*tag*/) const {
-    return false;
+  // Returns the kind of the intent if `tag` is one of this mount, and no earlier incarnation can
+  // have lost a change of the file.
+  [[nodiscard]] virtual std::optional<IntentKind> find_obsolete_intent(InodeId /*id*/,
+                                                                       uint32_t /*tag*/) const {
+    return std::nullopt;
   }
   // False if no descriptor of the open file has O_SYNC or O_DSYNC.
   [[nodiscard]] virtual bool may_have_synchronous_descriptor(InodeId /*id*/) const { return false; }
@@ -505,13 +515,18 @@ class Filesystem {
   }
   // Yields the offset from which the file has lost deferred data, if it has. Reads that reach it,
   // rename(), link() and synchronize() then fail with EIO, until a truncation to at most that
-  // offset or accept_lost_data().
+  // offset or accept_lost_data(). A write across the offset advances it, and ends the loss at the
+  // end of the file.
   virtual Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId /*id*/) {
     co_return std::nullopt;
   }
   virtual Task<Result<>> accept_lost_data(InodeId /*id*/) { co_return {}; }
   // Makes the file or directory durable, with every earlier change of this node.
   virtual Task<Result<>> synchronize(InodeId id) = 0;
+  // The same, but neither reports nor acknowledges a loss.
+  virtual Task<Result<>> commit_file(InodeId id) { return synchronize(id); }
+  // True if synchronize() can acknowledge a loss, so that its repetition would succeed.
+  [[nodiscard]] virtual bool may_acknowledge_loss(InodeId /*id*/) const { return false; }
   // Makes other nodes commit their changes of the entries of `directory`.
   virtual Task<Result<>> synchronize_entries(InodeId /*directory*/) { co_return {}; }
   // True if the file loses acknowledged writes if this incarnation ends now.

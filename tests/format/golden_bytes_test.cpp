@@ -143,7 +143,7 @@ TEST_F(GoldenBytesTest, InodeOfFormat2) {
                            .is_system_file = true,
                            .is_sealed = true,
                            .seals_on_close = true,
-                           .is_project_root = true,
+                           .is_converted = true,
                            .write_intent = 0x41,
                            .data_version = 0x42,
                            .xattr_checksum = 0x43,
@@ -157,6 +157,8 @@ TEST_F(GoldenBytesTest, InodeOfFormat2) {
       decode_hex("4800000000 470000 44000000 41000000 43000000 4500000000 46000000000000 "
                  "0000 0100 0200000000000000 03000000 0020000000000000"));
   EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
+  EXPECT_EQ(encode_inode({.has_format_2 = true, .is_project_root = true}, {}).at(25),
+            std::byte{0x10});
   EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
             inode);
 }

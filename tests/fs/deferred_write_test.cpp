@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "fs/filesystem_fixture.h"
+#include "sim_cluster/snapshot_calls.h"
 #include "support/seed_selection.h"
 
 namespace rollfs {
@@ -55,6 +56,12 @@ class DeferredWriteTest : public FilesystemTest {
   bool append_range(size_t size) { return write_range(model_.size(), size); }
   bool has_deferred_change() { return get_mount().get_filesystem().has_unwritten_data(file_); }
 
+  // The first write of a new file commits with the intent, and the second one is deferred.
+  bool start_appending() {
+    append_range(100);
+    return append_range(100);
+  }
+
   // The first two writes after a close commit, and the second one can also load the directories.
   bool defers_appends() {
     cluster_->advance_clock(2s);  // Ends the forwarding of writes after a loss of the lock.
@@ -93,13 +100,14 @@ class DeferredWriteTest : public FilesystemTest {
   uint64_t write_count_ = 0;
 };
 
-TEST_F(DeferredWriteTest, NewFileWithAttributesTakesTwoCommits) {
+TEST_F(DeferredWriteTest, NewFileWithAttributesTakesThreeCommits) {
   start_deferring_cluster();
   append_range(1);  // Fills the pools.
   close_descriptor();
   cluster_->advance_clock(3s);
   const uint64_t commit_count = get_commit_count();
   create_file("/extracted");
+  ASSERT_FALSE(append_range(1000));
   for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(append_range(1000));
   }
@@ -110,7 +118,7 @@ TEST_F(DeferredWriteTest, NewFileWithAttributesTakesTwoCommits) {
   ASSERT_OK(get_writer().run_task(get_mount().change_xattr(file_, {"user.name", "value"})));
   EXPECT_TRUE(has_content(get_writer().read_data(file_, 0, kMiB), model_));
   close_descriptor();
-  EXPECT_EQ(get_commit_count() - commit_count, 2);
+  EXPECT_EQ(get_commit_count() - commit_count, 3);
 
   crash_and_restart_cluster();
   EXPECT_TRUE(has_content(get_node(1).read_file("/extracted"), model_));
@@ -123,7 +131,7 @@ TEST_F(DeferredWriteTest, NewFileWithAttributesTakesTwoCommits) {
 
 TEST_F(DeferredWriteTest, CommitsWithin100Milliseconds) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   cluster_->advance_clock(100ms);
   crash_and_restart_cluster();
   ASSERT_EQ(read_lost_offset(), 0);
@@ -133,7 +141,7 @@ TEST_F(DeferredWriteTest, CommitsWithin100Milliseconds) {
 
 TEST_F(DeferredWriteTest, RenameAndLinkCommitTheData) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   ASSERT_OK(get_writer().rename_file("/file", "/renamed"));
   EXPECT_FALSE(has_deferred_change());
   ASSERT_TRUE(defers_appends());
@@ -144,7 +152,7 @@ TEST_F(DeferredWriteTest, RenameAndLinkCommitTheData) {
 
 TEST_F(DeferredWriteTest, FileThatIsRenamedWhileOpenStaysReadable) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   ASSERT_OK(get_writer().rename_file("/file", "/renamed"));
   kill_node(0);
   EXPECT_TRUE(has_content(get_node(1).read_file("/renamed"), model_));
@@ -189,7 +197,7 @@ TEST_F(DeferredWriteTest, LossFailsEveryCallThatDependsOnTheData) {
 
 TEST_F(DeferredWriteTest, LaterWriterDoesNotHideTheLoss) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   kill_node(0);
   ASSERT_OK(get_writer().start());
   require_value(get_writer().open_file("/file"));
@@ -199,9 +207,88 @@ TEST_F(DeferredWriteTest, LaterWriterDoesNotHideTheLoss) {
   EXPECT_EQ(read_lost_offset(), 0);
 }
 
+TEST_F(DeferredWriteTest, EmptyFileHasNoIntent) {
+  start_deferring_cluster();
+  const InodeId unwritten = file_;
+  create_file("/truncated");
+  ASSERT_TRUE(start_appending());
+  ASSERT_OK(get_writer().truncate_file(file_, 0));
+  EXPECT_FALSE(has_deferred_change());
+  kill_node(0);
+  EXPECT_TRUE(has_content(get_node(1).read_file("/truncated"), ""));
+  file_ = unwritten;
+  EXPECT_EQ(read_lost_offset(), std::nullopt);
+}
+
+TEST_F(DeferredWriteTest, OverwriteAdvancesTheLostOffsetAndEndsTheLoss) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  kill_node(0);
+  ASSERT_EQ(read_lost_offset(), 0);
+  SimulatedNode& node = get_node(1);
+  ASSERT_OK(node.write_data(file_, 1, std::string(199, 'x')));
+  EXPECT_EQ(read_lost_offset(), 0);
+  ASSERT_OK(node.write_data(file_, 0, std::string(150, 'a')));
+  EXPECT_EQ(read_lost_offset(), 150);
+  EXPECT_EQ(get_error_code(node.rename_file("/file", "/renamed")), EIO);
+  ASSERT_OK(node.write_data(file_, 150, std::string(50, 'a')));
+  EXPECT_OK(node.rename_file("/file", "/renamed"));
+  EXPECT_TRUE(has_content(get_node(2).read_file("/renamed"), std::string(200, 'a')));
+}
+
+TEST_F(DeferredWriteTest, SynchronousWriteFailsWithoutEffectIfItWouldBeUnreadable) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  kill_node(0);
+  ASSERT_EQ(read_lost_offset(), 0);
+  SimulatedNode& node = get_node(1);
+  const auto write_synchronously = [&](uint64_t offset, bool is_append) {
+    return get_error_code(node.run_task(node.get_mount().get_filesystem().write(
+        file_, offset, as_bytes(model_), {.is_append = is_append, .must_be_readable = true})));
+  };
+  EXPECT_EQ(write_synchronously(0, /*is_append=*/true), EIO);
+  EXPECT_EQ(write_synchronously(1, /*is_append=*/false), EIO);
+  EXPECT_EQ(require_value(node.get_attributes(file_)).size, model_.size());
+  EXPECT_EQ(write_synchronously(0, /*is_append=*/false), 0);
+  EXPECT_TRUE(has_content(get_node(2).read_file("/file"), model_));
+}
+
+TEST_F(DeferredWriteTest, WithdrawalKeepsTheLostStoresOfAnotherNode) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  ASSERT_OK(cluster_->fence_node(0));
+  SimulatedNode& other = get_node(2);
+  require_value(other.open_file("/file"));
+  ASSERT_OK(other.run_task(other.get_mount().get_filesystem().pin_file(file_)));
+  ASSERT_OK(other.run_task(other.get_mount().get_filesystem().record_write_intent(file_, 7)));
+  other.kill();
+  get_writer().set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), model_));
+  EXPECT_EQ(get_error_code(get_node(1).rename_file("/file", "/renamed")), EIO);
+}
+
+TEST_F(DeferredWriteTest, SnapshotKeepsAnIntentThatIsWithdrawn) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  ASSERT_OK(cluster_->fence_node(0));
+  ASSERT_EQ(read_lost_offset(), 0);
+  ASSERT_OK(get_node(1).run_task(create_snapshot(get_node(1), "first")));
+  get_writer().set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_TRUE(has_content(get_node(1).read_file("/file"), model_));
+  ASSERT_OK(get_node(1).run_task(create_snapshot(get_node(1), "second")));
+  EXPECT_EQ(get_error_code(get_node(2).read_file("/.snapshots/first/file")), EIO);
+  EXPECT_TRUE(has_content(get_node(2).read_file("/.snapshots/second/file"), model_));
+}
+
 TEST_F(DeferredWriteTest, RejoinKeepsALoss) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   fence_and_rejoin();
   EXPECT_EQ(get_error_code(get_writer().run_task(get_mount().flush_descriptor(file_))), EIO);
   fence_and_rejoin();
@@ -210,7 +297,7 @@ TEST_F(DeferredWriteTest, RejoinKeepsALoss) {
 
 TEST_F(DeferredWriteTest, RejoinWithoutALossWithdrawsTheIntent) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   cluster_->advance_clock(100ms);
   fence_and_rejoin();
   EXPECT_TRUE(has_content(get_node(1).read_file("/file"), model_));
@@ -233,7 +320,7 @@ TEST_F(DeferredWriteTest, RejoinKeepsTheLaterLossOfAnotherNode) {
 
 TEST_F(DeferredWriteTest, FlushForAFreezeLeavesNoIntent) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   ASSERT_OK(get_writer().run_task(get_writer().get_daemon().flush_data()));
   crash_and_restart_cluster();
   EXPECT_TRUE(has_content(get_node(1).read_file("/file"), model_));
@@ -241,14 +328,14 @@ TEST_F(DeferredWriteTest, FlushForAFreezeLeavesNoIntent) {
 
 TEST_F(DeferredWriteTest, UnmountLeavesNoIntent) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   ASSERT_OK(get_writer().stop());
   EXPECT_TRUE(has_content(get_node(1).read_file("/file"), model_));
 }
 
 TEST_F(DeferredWriteTest, ReleaseWithoutAFlushCommitsInTheBackground) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   get_mount().close_descriptors(file_);
   cluster_->advance_clock(10ms);
   kill_node(0);
@@ -265,7 +352,7 @@ TEST_F(DeferredWriteTest, DefersNothingWhileAnotherNodeHasTheFileOpen) {
 
 TEST_F(DeferredWriteTest, DefersNothingWhileTheFileIsMapped) {
   start_deferring_cluster();
-  ASSERT_TRUE(append_range(100));
+  ASSERT_TRUE(start_appending());
   ASSERT_OK(get_writer().run_task(get_mount().get_filesystem().pin_file(file_)));
   EXPECT_FALSE(defers_appends());
   get_mount().get_filesystem().unpin_file(file_);
@@ -422,7 +509,7 @@ class DeferredWriteFaultTest : public DeferredWriteTest {
     ASSERT_GE(*offset, protected_size_);
     ASSERT_TRUE(has_content(node.read_data(file_, 0, *offset), model_.substr(0, *offset)));
     ASSERT_EQ(get_error_code(node.read_data(file_, *offset, 1)), EIO);
-    ASSERT_TRUE(*offset == 0 || require_value(node.get_attributes(file_)).size > *offset);
+    ASSERT_GT(require_value(node.get_attributes(file_)).size, *offset);
     accept_loss();
     ASSERT_GT(std::ranges::count(states_, require_value(node.read_file("/file"))), 0);
   }
@@ -442,7 +529,6 @@ TEST_F(DeferredWriteFaultTest, FailureLeavesNoStaleTornOrSilentlyLostData) {
     for (uint64_t count = 1 + generate_below(60); count > 0; --count) {
       ASSERT_NO_FATAL_FAILURE(apply_random_call());
     }
-    states_.insert(states_.end(), protected_size_ == 0 ? 1 : 0, "");
     inject_fault();
     ASSERT_NO_FATAL_FAILURE(check_file());
     ASSERT_OK(cluster_->run_fsck());

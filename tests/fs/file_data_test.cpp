@@ -186,6 +186,7 @@ TEST_F(BulkWriteTest, WaitingLargeWritesLeaveRoomForSmallCalls) {
   const InodeId log = require_value(node.create_file("/log"));
   ASSERT_OK(node.run_task(node.get_mount().open_descriptor(log, DescriptorMode::kWrite)));
   ASSERT_OK(node.truncate_file(log, 0));
+  ASSERT_OK(node.append_data(log, "x"));  // Its later attributes are deferred.
   const std::string data = generate_data(kMiB / 4, 1);
   std::vector<InodeId> files;
   while (files.size() < 40) {

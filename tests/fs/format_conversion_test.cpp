@@ -126,7 +126,7 @@ TEST_P(FormatConversionTest, KeepsDataTimesAndAFullRootOnAFullVolume) {
 
   ASSERT_OK(enable_format_2(1));
   expect_complete_conversion();
-  expected.fields.has_format_2 = true;
+  expected.fields.has_format_2 = expected.fields.is_converted = true;
   expected.fields.last_parent = require_value(get_node(0).get_attributes("/0")).id.number;
   EXPECT_EQ(read_inode_record(sparse.id), expected);
   EXPECT_EQ(get_free_space(0).block_count, free_space.block_count);

@@ -84,6 +84,15 @@ TEST_P(WriteIntentTest, LaterMappingDoesNotHideTheLoss) {
   EXPECT_EQ(publish_file(), EIO);
 }
 
+TEST_P(WriteIntentTest, LaterMappingDoesNotPreventTheWithdrawal) {
+  kill_node(1);
+  ASSERT_OK(call_method(0, &Filesystem::pin_file));
+  ASSERT_OK(call_method(0, &Filesystem::record_write_intent, kMountTag + 1));
+  get_node(0).get_mount().get_filesystem().unpin_file(file_);
+  ASSERT_OK(call_method(2, &Filesystem::withdraw_write_intent, kMountTag));
+  EXPECT_EQ(publish_file(), 0);
+}
+
 TEST_P(WriteIntentTest, OnlyItsMountWithdrawsIt) {
   kill_node(1);
   ASSERT_OK(call_method(2, &Filesystem::withdraw_write_intent, kMountTag + 1));
@@ -101,6 +110,24 @@ TEST_P(WriteIntentTest, LateReportSparesARewrittenFileWhateverTheClocks) {
 
   ASSERT_OK(call_method(2, &Filesystem::record_data_loss, std::nullopt));
   EXPECT_EQ(publish_file(), EIO);
+}
+
+TEST_P(WriteIntentTest, RecordedLossBlocksTheRenameOfEachDirectoryAboveTheFile) {
+  get_node(1).get_mount().get_filesystem().unpin_file(file_);
+  for (const char* path : {"/shot", "/shot/staging", "/shot/other"}) {
+    ASSERT_OK(get_node(0).create_directory(path));
+  }
+  ASSERT_OK(get_node(0).rename_file("/file", "/shot/staging/file"));
+  ASSERT_OK(call_method(1, &Filesystem::record_data_loss, std::nullopt));
+  crash_and_restart_cluster();
+  SimulatedNode& node = get_node(2);
+  EXPECT_EQ(get_error_code(node.rename_file("/shot/staging", "/shot/done")), EIO);
+  EXPECT_EQ(get_error_code(node.rename_file("/shot", "/published")), EIO);
+  EXPECT_OK(node.rename_file("/shot/other", "/other"));
+
+  require_value(node.open_file("/shot/staging/file"));
+  EXPECT_EQ(get_error_code(call_method(2, &Filesystem::synchronize)), EIO);
+  EXPECT_OK(node.rename_file("/shot", "/published"));
 }
 
 TEST_P(WriteIntentTest, ExactlyTheChangesOfTheDataRaiseItsVersion) {

@@ -130,8 +130,10 @@ class SimulatedMount : public MountFrontend,
   }
 
   uint32_t get_deferral_tag() override;
-  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const override {
-    return tag == deferral_tag_ && !lost_files_.contains(id);
+  [[nodiscard]] std::optional<IntentKind> find_obsolete_intent(InodeId id,
+                                                               uint32_t tag) const override {
+    return tag == deferral_tag_ && !lost_files_.contains(id) ? std::optional(IntentKind::kDeferral)
+                                                             : std::nullopt;
   }
 
   Task<Result<Entry>> lookup(InodeId parent, std::string_view name) override;

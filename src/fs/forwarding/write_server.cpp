@@ -210,7 +210,9 @@ Task<> WriteServer::serve_file(InodeId id) {
       queued_size_ -= write.request.data.size();
     }
     // A dirty page of a pinned file would undo the writes. The request of a sender recalls it.
-    if (!is_writable || !is_accepting() || services_.files.is_pinned(id)) {
+    // A request does not show WriteOptions::must_be_readable.
+    if (!is_writable || !is_accepting() || services_.files.is_pinned(id) ||
+        (*inode)->get_lost_offset()) {
       refuse_writes(batch);
       continue;
     }
@@ -379,6 +381,7 @@ Task<Result<>> WriteServer::stage_run(Inode& inode, std::span<PendingWrite> run,
       inode, first.offset, data,
       {.is_append = first.is_append, .clears_privileges = first.clears_privileges}, nullptr,
       deadline));
+  inode.protect_data();  // The close of a sender takes no lock.
   receipts.add_receipts(receipt_inode, ids);
   record_applied_writes(inode.get_id(), ids);
   inode.forwarding_slot = previous_slot;

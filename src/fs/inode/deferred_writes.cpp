@@ -17,11 +17,17 @@ bool DeferredWrites::selects_deferral(const Inode& inode) {
          resolver_->find_durability(inode.get_fields()) == DurabilityMode::kClose;
 }
 
-// A watcher has the file open on another node. The intent of a mapping uses the same field.
+// A watcher has the file open on another node.
+bool DeferredWrites::has_other_users(const LockedInode& inode) const {
+  return inode.guard.get_watchers() || inode->own_write_intent || is_pinned_(inode->get_id());
+}
+
+// An orphan has no name by which to accept a loss. A snapshot reads a record of an earlier epoch.
 bool DeferredWrites::may_keep_intent(const LockedInode& inode) {
-  const InodeId id = inode->get_id();
-  return !inode.guard.get_watchers() && !inode->own_write_intent && !inode->has_unreported_loss() &&
-         volume_.kernel_cache.get_open_counts(id).writable > 0 && !is_pinned_(id) &&
+  const InodeFields& fields = inode->get_fields();
+  return fields.link_count > 0 && fields.history.epoch >= volume_.snapshots.current_epoch &&
+         !has_other_users(inode) && !inode->has_unreported_loss() &&
+         volume_.kernel_cache.get_open_counts(inode->get_id()).writable > 0 &&
          selects_deferral(*inode);
 }
 
@@ -45,7 +51,7 @@ bool DeferredWrites::try_record_deferral(Inode& inode) const {
 
 void DeferredWrites::handle_creation(Inode& inode) {
   if (selects_deferral(inode)) {
-    record_intent(inode, 0);
+    inode.deferral.protected_size = 0;
   }
 }
 
@@ -53,11 +59,11 @@ bool DeferredWrites::try_defer_data(const LockedInode& inode, DataChange change)
   DeferralState& state = inode->deferral;
   const uint64_t size = inode->get_fields().size;
   // The removal of an intent costs a commit, which a single write before a close does not regain.
-  const bool expects_more_changes = state.protected_size || size == 0;
+  const bool expects_more_changes = state.protected_size.has_value();
   const uint64_t offset = std::min(state.protected_size.value_or(change.old_size), size);
-  state.protected_size = offset;
+  state.protected_size = has_other_users(inode) ? std::nullopt : std::optional(offset);
   // With a size above the offset, a program that reads only up to the size notices a loss too.
-  const bool needs_intent = expects_more_changes && (offset == 0 || offset < size) &&
+  const bool needs_intent = expects_more_changes && offset < size &&
                             offset <= kMaxFirstDeferredOffset && may_keep_intent(inode);
   if (needs_intent && state.has_intent && inode->get_fields().first_deferred_offset == offset) {
     return change.offset >= offset &&

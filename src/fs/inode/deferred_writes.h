@@ -7,7 +7,7 @@ namespace rollfs {
 
 // A deferred change is in the running transaction like any other, so every later commit of the node
 // includes it. It needs a durable write intent with InodeFields::first_deferred_offset, which turns
-// its loss into an error on every node.
+// its loss into an error on every node. That offset is below the size in every committed state.
 class DeferredWrites {
  public:
   struct DataChange {
@@ -41,6 +41,8 @@ class DeferredWrites {
  private:
   [[nodiscard]] bool may_have_synchronous_descriptor(const Inode& inode) const;
   bool selects_deferral(const Inode& inode);
+  // True if a mapping or another node can rely on the data without a call that protects it.
+  [[nodiscard]] bool has_other_users(const LockedInode& inode) const;
   bool may_keep_intent(const LockedInode& inode);
   void record_intent(Inode& inode, uint64_t offset);
   bool try_record_deferral(Inode& inode) const;

@@ -36,7 +36,8 @@ Result<> check_durability_xattr(const XattrChange& change, const Inode& inode) {
 }
 
 DurabilityMode DurabilityResolver::find_durability(const InodeFields& file) {
-  RecordNumber directory = file.link_count > 1 || file.has_removed_link ? 0 : file.last_parent;
+  RecordNumber directory =
+      file.link_count > 1 || file.has_removed_link || file.is_converted ? 0 : file.last_parent;
   for (int depth = 0; depth < kMaxDepth && directory != 0; ++depth) {
     const std::shared_ptr<Inode> inode = inodes_.find(directory);
     if (!inode || !inode->is_directory() || !inode->xattrs.is_loaded()) {

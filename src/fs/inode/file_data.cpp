@@ -313,7 +313,7 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
                                       WriteOptions options) {
   const InodeId id = inode->get_id();
   const uint64_t old_size = inode->get_fields().size;
-  CO_TRY(co_await prepare_data_change(inode));
+  CO_TRY(co_await (options.is_store ? prepare_stores(inode) : prepare_data_change(inode)));
   std::optional<InPlaceOverwrite> overwrite;
   const bool has_changed = CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
   if (overwrite) {
@@ -323,9 +323,10 @@ Task<Result<>> FileData::write_locked(LockedInode inode, uint64_t offset, ByteSp
   const bool is_shared_store = options.is_store && !is_private(*inode);
   offset = options.is_append ? old_size : offset;
   const bool may_return_early =
-      has_changed && (inode->journaled_blocks.contains(offset / kBlockSize) ||
-                      (!options.is_store && deferred_writes_.try_defer_data(
-                                                inode, {offset, old_size, /*is_write=*/true})));
+      has_changed &&
+      (inode->journaled_blocks.contains(offset / kBlockSize) ||
+       (!options.is_store && options.may_be_deferred &&
+        deferred_writes_.try_defer_data(inode, {offset, old_size, /*is_write=*/true})));
   if (!has_changed ||
       (may_return_early && !size_change && !is_shared_store && !cache_.is_over_capacity())) {
     co_return {};
@@ -373,6 +374,9 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   if (data.empty()) {
     co_return false;
   }
+  if (options.must_be_readable) {
+    CO_TRY(inode.check_readable(options.is_append ? kMaxFileSize : offset));
+  }
   if (inode.get_fields().has_extents_past_end || inode.get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(inode));
   }
@@ -403,6 +407,11 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   }
   CO_TRY(result);
   record_write(inode, offset + data.size(), options);
+  if (options.is_store) {
+    inode.protect_data();
+  } else if (!options.is_append) {
+    inode.replace_lost_data(offset, offset + data.size());
+  }
   if (owners) {
     inode.modify_fields().owners = *owners;
   }
@@ -542,6 +551,9 @@ Task<Result<InPlaceOverwrite>> FileData::resize(Inode& inode, uint64_t size) {
   InodeFields& fields = inode.modify_fields();
   if (std::exchange(fields.size, size) != size) {
     inode.raise_data_version();
+  }
+  if (size <= fields.first_deferred_offset.value_or(0)) {
+    inode.end_deferral();
   }
   if (size <= inode.get_lost_offset().value_or(0) &&
       (fields.data_loss != DataLoss::kNone || inode.has_unreported_loss())) {

@@ -181,6 +181,8 @@ class FileData : private LockHooks {
   void free_blocks(const Inode& inode, const Extents& extents);
 
   // file_pins.cpp
+  // As prepare_data_change(), but keeps the pages of this node, from which the data comes.
+  Task<Result<>> prepare_stores(const LockedInode& inode);
   // Returns InodeFields::owners as of the store of `header` at offset 0, if that affects them.
   Task<Result<std::optional<SharedMemoryOwners>>> find_mutex_owners(Inode& inode, ByteSpan header);
   // Unless the file is pinned. The next commit includes the change.

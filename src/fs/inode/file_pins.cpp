@@ -7,8 +7,16 @@
 
 namespace rollfs {
 
-// The pin has revoked the pages, and a write-back must not wait for another node.
+// A mapping would otherwise show the old data after a read has returned the new one.
 Task<Result<>> FileData::prepare_data_change(const LockedInode& inode) {
+  return and_then(prepare_stores(inode), [this, id = inode->get_id()] {
+    return then(volume_.kernel_cache.drop_clean_pages(id),
+                [] { return Task<Result<>>(Result<>()); });
+  });
+}
+
+// The pin has revoked the pages, and a write-back must not wait for another node.
+Task<Result<>> FileData::prepare_stores(const LockedInode& inode) {
   TRY(inode->check_writable());
   const InodeId id = inode->get_id();
   return pins_.contains(id) && !shared_pins_.contains(id)
@@ -21,8 +29,8 @@ Task<Result<>> FileData::pin_file(InodeId id) {
     const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
     if (inode->deferral.has_intent) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
-      inode->end_deferral();
     }
+    inode->protect_data();
     CO_TRY(co_await open_files_.get_pages().revoke_remote_pages(inode));
     pins_.try_emplace(id, inode.guard);
     shared_pins_.erase(id);
@@ -53,23 +61,25 @@ void FileData::unpin_file(InodeId id) {
 Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
   // SharedMemoryRecovery handles the failure of an owner.
-  if (!inode || inode->get_fields().is_sealed || !volume_.has_format_2() ||
+  if (!inode || inode->get_fields().is_sealed ||
       inode->get_fields().owners != SharedMemoryOwners{}) {
     co_return {};
   }
-  if (!inode->own_write_intent) {
+  std::optional<MappingIntent>& intent = inode->own_write_intent;
+  if (!intent || !intent->mark) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     if (!pins_.contains(id) || shared_pins_.contains(id) || inodes_.find(id.number) != inode) {
       co_return {};
     }
-    if (inode->has_abandoned_write_intent()) {
-      inode->set_data_loss(DataLoss::kUnreported);
+    intent = MappingIntent{.mount_tag = mount_tag};
+    if (!volume_.has_format_2()) {  // The conversion of the record stores the intent.
+      co_return {};
     }
-    inode->modify_unversioned_fields().write_intent = mount_tag;
-    inode->own_write_intent = volume_.log.get_commit_mark();
+    inode->modify_unversioned_fields();
+    intent->mark = volume_.log.get_commit_mark();
   }
   // Only a link can publish an orphan, and its commit includes the intent.
-  if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(*inode->own_write_intent)) {
+  if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(*intent->mark)) {
     count_probe("fs.write_intent_committed");
     CO_TRY(co_await volume_.log.commit());
   }
@@ -82,8 +92,9 @@ Task<Result<>> FileData::clear_write_intent(const std::shared_ptr<Inode>& inode)
   }
   return and_then(volume_.log.wait_for_capacity(), [this, inode] {
     if (!pins_.contains(inode->get_id()) && std::exchange(inode->own_write_intent, {}) &&
+        (volume_.has_format_2() || inode->get_fields().has_format_2) &&
         inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
-      inode->modify_unversioned_fields().write_intent = 0;
+      inode->modify_unversioned_fields();
     }
     return Result<>();
   });

@@ -24,7 +24,7 @@ bool fits_log_entry(size_t page_count, const SlotTable& table, const Superblock&
 
 Task<Result<bool>> FileData::try_write_stores(InodeId id, std::span<const PageRun> runs) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  CO_TRY(co_await prepare_data_change(inode));
+  CO_TRY(co_await prepare_stores(inode));
   const bool may_share_unwritten_blocks =
       volume_.superblock.has_shared_blocks && volume_.superblock.has_unwritten_extents;
   if (is_private(*inode) || space_.is_probably_full() || may_share_unwritten_blocks) {

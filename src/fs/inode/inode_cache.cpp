@@ -87,13 +87,30 @@ uint64_t Inode::count_retained_blocks(uint64_t begin, uint64_t end) const {
   return count;
 }
 
+void Inode::set_lost_offset(std::optional<uint64_t> offset) {
+  modify_fields().first_deferred_offset = offset;
+  ++fields_.data_version;
+}
+
 void Inode::set_data_loss(DataLoss state) {
+  if (state != DataLoss::kUnreported && get_lost_offset()) {
+    set_lost_offset(std::nullopt);
+  }
   modify_unversioned_fields().data_loss = state;
   if (has_abandoned_write_intent()) {
     fields_.write_intent = 0;
   }
-  if (state != DataLoss::kUnreported && get_lost_offset()) {
-    fields_.first_deferred_offset.reset();
+}
+
+void Inode::replace_lost_data(uint64_t begin, uint64_t end) {
+  const std::optional<uint64_t> offset = get_lost_offset();
+  if (!offset || begin > *offset || end <= *offset) {
+    return;
+  }
+  if (end >= fields_.size) {
+    set_data_loss(DataLoss::kTruncated);
+  } else {
+    set_lost_offset(std::min(end, kMaxFirstDeferredOffset));
   }
 }
 
@@ -145,8 +162,14 @@ void Inode::serialize() {
   fields_.xattr_block = pointer.block;
   fields_.xattr_checksum = pointer.checksum;
   fields_.xattr_birth_epoch = xattrs.get_birth_epoch();
+  InodeFields stored = fields_;
+  if (own_write_intent && stored.write_intent == 0) {
+    stored.write_intent = own_write_intent->mount_tag;
+  } else if (own_write_intent) {
+    stored.data_loss = DataLoss::kUnreported;
+  }
   volume_.log.update_sector(sector_, MetadataType::kInode,
-                            encode_inode(fields_, extents.serialize()));
+                            encode_inode(stored, extents.serialize()));
 }
 
 // Nodes that take turns to read and write a file, or to open it and append, request EX at once,
@@ -268,6 +291,7 @@ Task<Result<std::shared_ptr<Inode>>> InodeCache::load(RecordNumber number,
 
 Result<std::shared_ptr<Inode>> InodeCache::insert_record(RecordNumber number, SectorPtr sector) {
   InodeRecord record = TRY(decode_inode(sector->get_content(), volume_.superblock));
+  record.fields.is_converted |= S_ISREG(record.fields.mode) && !record.fields.has_format_2;
   // Another reader may have loaded the inode meanwhile.
   std::shared_ptr<Inode>& inode = inodes_[number];
   if (!inode) {
@@ -359,11 +383,20 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
   co_return inode->get_fields();
 }
 
+// A node removes its own intent before it gives up the lock.
+Task<Result<std::optional<uint64_t>>> InodeCache::read_lost_offset(InodeId id) {
+  return and_then(read_stat_fields(id), [this, id](const InodeFields& fields) {
+    const std::shared_ptr<Inode> inode = find(id.number);
+    return inode ? inode->get_lost_offset() : fields.first_deferred_offset;
+  });
+}
+
 std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,
                                           Xattrs xattrs) {
   const RecordNumber number = claim.get_number();
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                        claim.consume(), InodeRecord{fields, {}});
+  inode->fields_.is_converted = S_ISREG(fields.mode) && !volume_.has_format_2();
   inode->xattrs.replace(std::move(xattrs));
   inode->enter_current_epoch();
   inode->update_charge();

@@ -48,6 +48,13 @@ struct DeferralState {
   WriteAheadLog::CommitMark change_mark;  // Of the last deferred change.
 };
 
+// This node may have writable pages of the file. Only the record shows that, not the fields: as its
+// write intent, or as DataLoss::kUnreported while it has the intent of a failed node.
+struct MappingIntent {
+  uint32_t mount_tag = 0;
+  std::optional<WriteAheadLog::CommitMark> mark;  // Format 1 cannot store the intent.
+};
+
 class HoleReservation;
 
 class Inode : public Serializable {
@@ -90,23 +97,28 @@ class Inode : public Serializable {
   Task<Result<>> wait_for_pending_commit() { return volume_.log.wait_for_commit(pending_commit_); }
   // True if a node has failed while it may have had uncommitted data of the file.
   [[nodiscard]] bool has_abandoned_write_intent() const {
-    return fields_.write_intent != 0 && !own_write_intent && !deferral.has_intent;
+    return fields_.write_intent != 0 && !deferral.has_intent;
   }
   // Returns the offset from which a failed node may have lost deferred data.
   [[nodiscard]] std::optional<uint64_t> get_lost_offset() const {
     return deferral.has_intent ? std::nullopt : fields_.first_deferred_offset;
   }
+  // Changes what a reader gets, and so is a change of the data for snapshots and their diff.
+  void set_lost_offset(std::optional<uint64_t> offset);
   // Fails with EIO if `end_offset` exceeds get_lost_offset().
   [[nodiscard]] Result<> check_readable(uint64_t end_offset) const;
   [[nodiscard]] bool has_unreported_loss() const {
     return fields_.data_loss == DataLoss::kUnreported || has_abandoned_write_intent() ||
            get_lost_offset();
   }
-  // Also replaces an abandoned write intent. Any state but kUnreported ends get_lost_offset().
+  // Also replaces an abandoned write intent. Any state but kUnreported ends get_lost_offset(), and
+  // then needs an admission as modify_fields() does.
   void set_data_loss(DataLoss state);
+  // Follows a write of the bytes [begin, end), which are then no longer lost.
+  void replace_lost_data(uint64_t begin, uint64_t end);
   // Removes the intent of deferred writes, if this node has one. Requires capacity in the log.
   void end_deferral();
-  // The same for a file that gets a new name. No later intent covers its present data.
+  // The same once anyone can rely on the data. No later intent covers its present data.
   void protect_data() {
     end_deferral();
     deferral.protected_size.reset();
@@ -132,8 +144,7 @@ class Inode : public Serializable {
   SequentialRead sequential_read;
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
-  // The transaction in which this node has set InodeFields::write_intent, until it clears that.
-  std::optional<WriteAheadLog::CommitMark> own_write_intent;
+  std::optional<MappingIntent> own_write_intent;
   // The last transaction that made written blocks unwritten. Until it has settled, a replay can
   // need their content.
   uint64_t zeroing_sequence = 0;
@@ -188,6 +199,8 @@ class InodeCache {
   Task<Result<InodeFields>> read_stat_fields(InodeId id);
   // The same, under `guard` of the kInode lock.
   Task<Result<InodeFields>> read_stat_fields(InodeId id, const LockGuard& guard);
+  // Yields Inode::get_lost_offset(), at the cost of read_stat_fields().
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id);
   // Returns the value with which to give up the kInode lock in EX, once the record is committed.
   [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
 

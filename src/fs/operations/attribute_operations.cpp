@@ -8,6 +8,7 @@ namespace rollfs {
 namespace {
 
 Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t dirty_block_count) {
+  const bool is_empty_after_loss = fields.size == 0 && fields.first_deferred_offset;
   return {
       .id = id,
       .mode = fields.mode,
@@ -20,6 +21,8 @@ Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t 
       .access_time = fields.access_time,
       .modification_time = fields.modification_time,
       .change_time = fields.change_time,
+      .max_cache_duration = is_empty_after_loss ? 0s : Duration::max(),
+      .is_empty_after_loss = is_empty_after_loss,
   };
 }
 
@@ -192,6 +195,11 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
   if (changes.requires_same_size && changes.size != inode.get_fields().size) {
     co_return make_error(kErrorNotAtEnd);
+  }
+  // It may be the kernel's rollback of a failed write, which must not end the loss of an empty
+  // file.
+  if (changes.requires_same_size && changes.size == inode.get_lost_offset()) {
+    CO_TRY(inode.check_readable(kMaxFileSize));
   }
   if (changes.size) {
     CO_TRY(co_await files_.prepare_data_change(file.inode));

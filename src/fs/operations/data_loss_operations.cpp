@@ -5,31 +5,30 @@
 
 namespace rollfs {
 
-Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mount_tag) {
+Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mount_tag,
+                                                         IntentKind kind) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  CO_TRY(co_await volume_.log.wait_for_capacity());
-  if (inode->has_abandoned_write_intent() && inode->get_fields().write_intent == mount_tag) {
-    inode->modify_unversioned_fields().write_intent = 0;
-    if (inode->get_fields().data_loss != DataLoss::kUnreported) {  // Else it precedes the intent.
-      inode->modify_unversioned_fields().first_deferred_offset.reset();
-    }
-    CO_TRY(co_await volume_.log.commit());
+  if (!inode->has_abandoned_write_intent() || inode->get_fields().write_intent != mount_tag) {
+    co_return {};
   }
-  co_return {};
+  CO_TRY(co_await wait_for_admission(*inode, kind == IntentKind::kDeferral));
+  if (kind == IntentKind::kDeferral) {
+    inode->set_lost_offset(std::nullopt);
+  }
+  inode->modify_unversioned_fields().write_intent = 0;
+  co_return co_await volume_.log.commit();
 }
 
-Task<Result<>> DataLossOperations::withdraw_deferral(InodeId id, const InodeFields& fields) {
-  if (!fields.first_deferred_offset ||
-      !volume_.kernel_cache.can_withdraw_intent(id, fields.write_intent)) {
+Task<Result<>> DataLossOperations::withdraw_obsolete_intent(InodeId id, const InodeFields& fields) {
+  const std::optional<IntentKind> kind =
+      volume_.kernel_cache.find_obsolete_intent(id, fields.write_intent);
+  if (!kind) {
     return Result<>();
   }
-  count_probe("fs.deferral_withdrawn");
-  return withdraw_write_intent(id, fields.write_intent);
-}
-
-Task<Result<std::optional<uint64_t>>> DataLossOperations::read_lost_offset(InodeId id) {
-  return and_then(inodes_.lock(id, LockMode::kProtectedRead),
-                  [](LockedInode inode) { return inode->get_lost_offset(); });
+  if (kind == IntentKind::kDeferral) {
+    count_probe("fs.deferral_withdrawn");
+  }
+  return withdraw_write_intent(id, fields.write_intent, *kind);
 }
 
 Task<Result<>> DataLossOperations::accept_lost_data(InodeId id) {
@@ -60,7 +59,8 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
   if (fields.link_count > 0 &&
       std::min(fields.modification_time, fields.change_time) <= *failure_time) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
-  } else if (fields.data_loss == DataLoss::kTruncated) {  // That refers to an earlier loss.
+  } else if (fields.data_loss == DataLoss::kTruncated ||
+             fields.data_loss == DataLoss::kReported) {  // Those refer to an earlier loss.
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
   }
   co_return {};
@@ -79,10 +79,11 @@ Task<Result<LostFileState>> DataLossOperations::inspect_lost_file(InodeId id) {
   if (!inode || (*inode)->get_fields().link_count == 0) {
     co_return LostFileState::kRemoved;
   }
-  co_return (*inode)->get_fields().data_loss == DataLoss::kTruncated &&
-          !(*inode)->has_abandoned_write_intent()
-      ? LostFileState::kTruncated
-      : LostFileState::kIncomplete;
+  const DataLoss state = (*inode)->get_fields().data_loss;
+  if (state == DataLoss::kNone || (*inode)->has_unreported_loss()) {
+    co_return LostFileState::kIncomplete;
+  }
+  co_return state == DataLoss::kTruncated ? LostFileState::kTruncated : LostFileState::kReported;
 }
 
 Result<> DataLossOperations::check_publication(const Inode& inode) {
@@ -113,9 +114,15 @@ Task<Result<bool>> DataLossOperations::clear_data_loss(InodeId id) {
 }
 
 Task<Result<>> DataLossOperations::commit_state(Inode& inode, DataLoss state) {
-  CO_TRY(co_await volume_.log.wait_for_capacity());
+  CO_TRY(co_await wait_for_admission(inode, state != DataLoss::kUnreported));
   inode.set_data_loss(state);
   co_return co_await volume_.log.commit();
+}
+
+Task<Result<>> DataLossOperations::wait_for_admission(const Inode& inode, bool ends_lost_offset) {
+  return ends_lost_offset && inode.get_lost_offset()
+             ? space_.wait_for_admission(SpacePriority::kReclaim)
+             : volume_.log.wait_for_capacity();
 }
 
 }  // namespace rollfs

@@ -89,7 +89,7 @@ Task<Result<Entry>> InterruptedCalls::finish_creation(InodeId id, NewFile file) 
 Task<Result<Entry>> InterruptedCalls::finish_link(InodeId id) {
   InodeReference reference = CO_TRY(co_await services_.references.acquire(id));
   const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id));
-  CO_TRY(co_await services_.losses.withdraw_deferral(id, fields));
+  CO_TRY(co_await services_.losses.withdraw_obsolete_intent(id, fields));
   const Attributes attributes = CO_TRY(co_await attributes_.get_attributes(id));
   if (attributes.link_count == 0) {
     services_.orphans.schedule_reference_drop(id);

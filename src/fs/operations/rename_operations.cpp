@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fs/directory/name_lock_set.h"
+#include "fs/operations/lost_descendants.h"
 #include "fs/quota/project_rules.h"
 
 namespace rollfs {
@@ -81,6 +82,18 @@ RecordNumber get_moved_directory(const LockedName& name) {
   return name.is_directory() && !name.is_removed ? name.entry->inode.number : 0;
 }
 
+// Returns a directory that the rename moves, and that needs check_lost_descendants().
+std::optional<InodeId> find_unchecked_directory(std::span<const LockedName> names,
+                                                const std::set<InodeId>& checked_directories) {
+  for (const LockedName& name : names) {
+    if (get_moved_directory(name) != 0 && may_have_lost_descendant((*name.inode)->get_fields()) &&
+        !checked_directories.contains(name.entry->inode)) {
+      return name.entry->inode;
+    }
+  }
+  return std::nullopt;
+}
+
 Result<> check_rename(const LockedName& source, const LockedName& target, RenameMode mode) {
   if (!source.entry || (mode == RenameMode::kExchange && !target.entry) ||
       (*target.directory)->get_fields().is_removed) {
@@ -124,9 +137,16 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
   const auto& [from, to] = names;
   NameLockSet locks(services);
+  std::set<InodeId> checked_directories;
   while (true) {
     CO_TRY(co_await locks.lock(names));
     CO_TRY(check_rename(from, to, mode));
+    if (const std::optional<InodeId> id = find_unchecked_directory(names, checked_directories)) {
+      locks.unlock();
+      CO_TRY(co_await check_lost_descendants(services, *id));
+      checked_directories.insert(*id);
+      continue;
+    }
     if (to.entry || (*to.bucket)->has_capacity_for(to.name)) {
       break;
     }

@@ -199,6 +199,10 @@ Task<Result<BufferList>> SnapshotNamespace::read(InodeId id, uint64_t offset, si
   co_return data;
 }
 
+Task<Result<std::optional<uint64_t>>> SnapshotNamespace::read_lost_offset(InodeId id) {
+  co_return CO_TRY(co_await lock_file(id)).inode->get_lost_offset();
+}
+
 Task<Result<uint64_t>> SnapshotNamespace::seek(InodeId id, uint64_t offset, SeekTarget target) {
   const LockedSnapshotInode file = CO_TRY(co_await lock_file(id));
   const uint64_t hole_begin = file->get_fields().hole_begin * kBlockSize;

@@ -35,6 +35,7 @@ class SnapshotNamespace {
                                                            size_t max_count);
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<uint64_t>> seek(InodeId id, uint64_t offset, SeekTarget target);
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id);
 
  private:
   Task<Result<Entry>> lookup_snapshot(std::string_view name);

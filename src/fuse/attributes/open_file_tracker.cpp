@@ -276,7 +276,9 @@ bool OpenFileTracker::may_load_mapped_library(const Request& request) const {
 
 bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, bool is_abandoned) {
   if (std::holds_alternative<CreateReply>(reply.body)) {
-    begin_open(request, request.entry_inode);
+    if (request.opened_inode == 0) {  // Else it has truncated an existing file.
+      begin_open(request, request.entry_inode);
+    }
     // If the file already existed, its lock can have been given up since its size was read.
     if ((get_open_flags(request) & O_EXCL) == 0 && reply.max_name_duration == 0s &&
         reply.max_attribute_duration == 0s) {

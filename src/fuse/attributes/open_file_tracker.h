@@ -39,6 +39,8 @@ class OpenFileTracker {
   void correct_reply(Request& request, Reply& reply, KernelInodeId reply_inode);
   // Call it after the reply. `reply` is null for an error, and otherwise about `reply_inode`.
   void record_reply(const Request& request, const Reply* reply, KernelInodeId reply_inode);
+  // Counts the descriptor of `request`, which no wait may separate from Filesystem::check_use().
+  void begin_open(Request& request, KernelInodeId inode);
   // The kernel does not get the descriptor that `request` has opened, if any.
   void cancel_open(Request& request);
   // Call it once KernelInode::open_count no longer includes the descriptor.
@@ -74,7 +76,6 @@ class OpenFileTracker {
   [[nodiscard]] bool has_unguarded_caller(const Request& request);
   Task<> wait_for_unguarded_callers(KernelInodeId inode, ReplyTracker& replies);
   [[nodiscard]] bool may_load_mapped_library(const Request& request) const;
-  void begin_open(Request& request, KernelInodeId inode);
   void record_close(KernelInodeId inode);
   void handle_count_change(KernelInodeId inode);
   void inherit_files();

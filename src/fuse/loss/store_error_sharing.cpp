@@ -36,8 +36,12 @@ uint32_t StoreErrors::get_deferral_tag() {
   return deferral_tag_;
 }
 
-bool StoreErrors::can_withdraw_intent(InodeId id, uint32_t tag) const {
-  return tag != 0 && tag == deferral_tag_ && check_publication(id);
+// A shared loss has replaced its intent, so the inode has a later one.
+std::optional<IntentKind> StoreErrors::find_obsolete_intent(InodeId id, uint32_t tag) const {
+  if (tag == 0 || (tag != deferral_tag_ && tag != mount_tag_) || has_unshared_loss(id)) {
+    return std::nullopt;
+  }
+  return tag == deferral_tag_ ? IntentKind::kDeferral : IntentKind::kMapping;
 }
 
 Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
@@ -55,7 +59,7 @@ void StoreErrors::withdraw_write_intent(InodeId id) {
 }
 
 Task<Result<>> StoreErrors::run_withdrawal(InodeId id) {
-  if (check_publication(id)) {
+  if (!has_unshared_loss(id)) {
     std::ignore = co_await filesystem_->withdraw_write_intent(id, mount_tag_);
   }
   pending_withdrawals_.erase(id);
@@ -120,15 +124,26 @@ Task<Result<>> StoreErrors::clear_obsolete_loss(InodeId id) {
   if (unreported_losses_.contains(id)) {
     const Result<LostFileState> state = co_await filesystem_->inspect_lost_file(id);
     const bool is_open = table_.get_inode(table_.find_inode(id)).open_count > 0;
+    const bool has_ended = state == LostFileState::kTruncated || state == LostFileState::kReported;
     if ((state == LostFileState::kRemoved && !is_open) ||
-        (state == LostFileState::kTruncated && shared_losses_.contains(id))) {
+        (has_ended && shared_losses_.contains(id))) {
       clear_unreported_loss(id, table_.find_inode(id));
     }
   }
   co_return {};
 }
 
-Task<Result<>> StoreErrors::prepare_report(KernelInodeId inode) {
+Task<Result<>> StoreErrors::prepare_report(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = table_.get_inode(inode).id;
+  CO_TRY(co_await clear_obsolete_loss(id));
+  if (!check_publication(id)) {
+    reports_.begin_report(request);
+  }
+  co_return co_await acknowledge_loss(inode);
+}
+
+Task<Result<>> StoreErrors::acknowledge_loss(KernelInodeId inode) {
   const KernelInode& state = table_.get_inode(inode);
   if (!state.has_reference || check_publication(state.id)) {
     return Result<>();

@@ -101,6 +101,7 @@ void StoreErrors::clear_losses_of_freed_files() {
 }
 
 void StoreErrors::erase_inode(KernelInodeId inode) {
+  reports_.erase_inode(inode);
   if (losses_.erase(inode) == 0) {
     return;
   }
@@ -142,7 +143,7 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   if (const auto loss = unreported_losses_.find(table_.get_inode(inode).id);
       loss != unreported_losses_.end()) {
     result = make_error(loss->second.error_code);
-    start_call(prepare_report(inode));  // The loss can be newer than the FSYNC.
+    start_call(acknowledge_loss(inode));  // The loss can be newer than the FSYNC.
     clear_unreported_loss(table_.get_inode(inode).id, inode);
   }
   return result;
@@ -226,6 +227,7 @@ void StoreErrors::publish_state() {
 void StoreErrors::recover_state() {
   RecoveryRecord& record = table_.get_record();
   detach_filesystem();
+  reports_.recover_state();
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kMountTag)) {
     (entry.key == kDeferralTagKey ? deferral_tag_ : mount_tag_) = entry.value;
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fs/filesystem.h"
+#include "fuse/loss/loss_reports.h"
 #include "fuse/loss/lost_store_signaler.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
@@ -30,12 +31,13 @@ class StoreErrors {
   void set_lease_expiry(TimePoint expiry) { lease_expiry_ = expiry; }
   // Records the unreported losses of data in their inodes. Call it after a rejoin.
   Task<> share_losses();
-  // Ends the unreported loss of a file that any node has removed, or has truncated to size 0 since
-  // share_losses(). Never fails.
+  // Ends the unreported loss of a file that any node has removed, or has rewritten or accepted
+  // since share_losses(). Never fails.
   Task<Result<>> clear_obsolete_loss(InodeId id);
   Task<> clear_obsolete_losses();
   // Precedes the execution of an FSYNC. Removes the record in the inode.
-  Task<Result<>> prepare_report(KernelInodeId inode);
+  Task<Result<>> prepare_report(const Request& request);
+  LossReports& get_reports() { return reports_; }
 
   // Returns when the inodes show the losses that were recorded so far.
   Task<> join() { return filesystem_calls_.join(); }
@@ -47,7 +49,10 @@ class StoreErrors {
   void withdraw_write_intent(InodeId id);
   // See KernelCache.
   uint32_t get_deferral_tag();
-  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const;
+  [[nodiscard]] std::optional<IntentKind> find_obsolete_intent(InodeId id, uint32_t tag) const;
+  [[nodiscard]] bool has_unshared_loss(InodeId id) const {
+    return !check_publication(id) && !shared_losses_.contains(id);
+  }
   [[nodiscard]] bool may_have_deferred_writes() const { return deferral_tag_ != 0; }
 
   // The write of the stores has failed.
@@ -129,6 +134,7 @@ class StoreErrors {
   void start_sharing(InodeId id, std::optional<Timestamp> failure_time);
   Task<Result<>> share_loss(InodeId id, std::optional<Timestamp> failure_time);
   Task<Result<>> run_withdrawal(InodeId id);
+  Task<Result<>> acknowledge_loss(KernelInodeId inode);
   void start_call(Task<Result<>> call);
   Task<> run_calls(std::vector<Task<Result<>>> calls);
 
@@ -148,6 +154,7 @@ class StoreErrors {
   std::map<InodeId, std::optional<Timestamp>> unshared_losses_;
   std::set<InodeId> shared_losses_;
   LostStoreSignaler signaler_;
+  LossReports reports_{table_};
   TaskScope filesystem_calls_{loop_};
 };
 

@@ -124,7 +124,7 @@ Task<Result<>> WritablePages::commit_earlier_stores(const Request& request) {
       if (File* file = find_file(request.header.nodeid)) {
         file->was_synchronized = true;
       }
-      CO_TRY(co_await services_.errors.prepare_report(request.header.nodeid));
+      CO_TRY(co_await services_.errors.prepare_report(request));
     }
   } else if (request.header.opcode == FUSE_LINK) {
     const KernelInodeId inode = request.get_argument<fuse_link_in>().oldnodeid;

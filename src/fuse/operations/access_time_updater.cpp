@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 
+#include "fuse/attributes/descriptor_counts.h"
+#include "fuse/mapping/program_pages.h"
+
 namespace rollfs {
 namespace {
 
@@ -15,7 +18,8 @@ bool is_access_time_outdated(const Attributes& file, WallTime now) {
 
 }  // namespace
 
-bool AccessTimeUpdater::is_access(const Request& request) const {
+bool AccessTimeUpdater::is_access(const Request& request, const KernelInode& inode,
+                                  const PageInvalidator& pages) const {
   if ((mount_flags_ & (MS_NOATIME | MS_RDONLY)) != 0) {
     return false;
   }
@@ -23,6 +27,13 @@ bool AccessTimeUpdater::is_access(const Request& request) const {
   const bool is_listing = opcode == FUSE_READDIR || opcode == FUSE_READDIRPLUS;
   if (opcode == FUSE_READ || (is_listing && (mount_flags_ & MS_NODIRATIME) == 0)) {
     return (request.get_argument<fuse_read_in>().flags & O_NOATIME) == 0;
+  }
+  if (opcode == FUSE_OPEN) {
+    const uint32_t flags = request.get_argument<fuse_open_in>().flags;
+    const bool is_program =
+        get_file_use(flags) == ExclusiveUse::kExecute || may_load_library(request, inode);
+    return (flags & O_NOATIME) == 0 &&
+           (request.has_immutable_file || (is_program && pages.has_pages(request.header.nodeid)));
   }
   return opcode == FUSE_READLINK || opcode == FUSE_COPY_FILE_RANGE;
 }

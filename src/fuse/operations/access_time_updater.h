@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fs/filesystem.h"
+#include "fuse/mapping/page_invalidator.h"
 #include "fuse/names/metadata_cache.h"
 #include "fuse/protocol/request.h"
 #include "runtime/task_scope.h"
@@ -20,8 +21,10 @@ class AccessTimeUpdater {
         metadata_cache_(metadata_cache),
         mount_flags_(mount_flags) {}
 
-  // True if `request` is an access that this mount records.
-  [[nodiscard]] bool is_access(const Request& request) const;
+  // True if `request` on `inode` is an access that this mount records. An OPEN counts if the kernel
+  // may serve the reads of its descriptor from `pages`.
+  [[nodiscard]] bool is_access(const Request& request, const KernelInode& inode,
+                               const PageInvalidator& pages) const;
   // Precedes such a request on the file `id`. As in Linux, a failure does not fail the access.
   Task<Result<>> record_access(const Request& request, InodeId id);
 

@@ -68,13 +68,10 @@ Task<Result<bool>> clear_privileges_before_write(Filesystem& filesystem, InodeId
   co_return fields.mode != file.mode;
 }
 
-// Copies up to `size` bytes that follow the first `copied_size` ones. Returns their number, which
-// is below `size` only at the end of `source`.
-Task<Result<size_t>> copy_chunk(Filesystem& filesystem, const Request& request, InodeId source,
-                                InodeId target, uint64_t copied_size, size_t size) {
+// Writes `buffers` after the first `copied_size` bytes of the copy, and returns their size.
+Task<Result<size_t>> write_chunk(Filesystem& filesystem, const Request& request, InodeId target,
+                                 uint64_t copied_size, BufferList buffers) {
   const auto input = request.get_argument<fuse_copy_file_range_in>();
-  const BufferList buffers =
-      CO_TRY(co_await filesystem.read(source, input.off_in + copied_size, size));
   const Buffer data = concatenate_buffers(buffers);
   if (data.empty()) {
     co_return 0;
@@ -86,9 +83,11 @@ Task<Result<size_t>> copy_chunk(Filesystem& filesystem, const Request& request, 
     change->pending_copied_size = copied_size + data.size();
   }
   RequestCaller caller(request.header);
-  CO_TRY(co_await filesystem.write(
-      target, input.off_out + copied_size, data.get_span(),
-      {.clears_privileges = true, .caller = &caller, .receipt = get_receipt(request)}));
+  CO_TRY(co_await filesystem.write(target, input.off_out + copied_size, data.get_span(),
+                                   {.clears_privileges = true,
+                                    .caller = &caller,
+                                    .may_be_deferred = false,
+                                    .receipt = get_receipt(request)}));
   co_return data.size();
 }
 
@@ -112,7 +111,12 @@ Task<Result<Reply>> Operations::read_attributes(Request& request) {
   const InodeId id = TRY(resolve_inode(request.header.nodeid));
   const Attributes* pushed = permissions_.find_pushed_attributes(request);
   return and_then(pushed != nullptr ? Result<Attributes>(*pushed) : filesystem_.get_attributes(id),
-                  [](const Attributes& attributes) {
+                  [this, &request, inode = request.header.nodeid](Attributes attributes) {
+                    // tar opens no empty file, and so would get no error. A writer needs the size.
+                    if (attributes.is_empty_after_loss && table_.get_inode(inode).open_count == 0 &&
+                        !request.worker_job) {
+                      attributes.size = 1;
+                    }
                     return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
                                  .max_attribute_duration = get_attribute_duration(attributes)};
                   });
@@ -180,10 +184,18 @@ Task<Result<Reply>> Operations::open(Request& request) {
     return needs_permission_check(request) ? check_open(request) : Result<>();
   };
   return and_then(and_then(table_.is_exported() ? check_handle(request) : Result<>(), check_caller),
-                  [this, inode = request.header.nodeid]() -> Result<Reply> {
-                    const InodeId id = TRY(resolve_inode(inode));
+                  [this, &request] { return open_permitted_file(request); });
+}
+
+Task<Result<Reply>> Operations::open_permitted_file(Request& request) {
+  const InodeId id = TRY(resolve_inode(request.header.nodeid));
+  return and_then(find_loss_at_open(request, id),
+                  [this, &request, id](std::optional<uint64_t> lost_offset) -> Task<Result<Reply>> {
+                    if (lost_offset) {
+                      return open_lost_file(request, id);
+                    }
                     filesystem_.record_open(id);
-                    return Reply{.body = make_open_reply(inode)};
+                    return Reply{.body = make_open_reply(request.header.nodeid)};
                   });
 }
 
@@ -191,13 +203,10 @@ Task<Result<Reply>> Operations::read(Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const InodeId id = TRY(resolve_open_file(request.header.nodeid, input.fh));
   const auto read_data = [this, &request, id, input] {
-    return then(filesystem_.read(id, input.offset, input.size),
-                [this, &request, id](Result<BufferList>&& data) -> Task<Result<Reply>> {
-                  if (!data) {
-                    return read_before_loss(request, id, std::move(data.error()));
-                  }
-                  return Reply{.data = std::move(*data)};
-                });
+    // A short page READ would mean the end of the file.
+    return and_then(request.is_page_read() ? filesystem_.read(id, input.offset, input.size)
+                                           : read_until_loss(id, input.offset, input.size),
+                    [](BufferList&& data) { return Reply{.data = std::move(data)}; });
   };
   if (request.is_page_read() && filesystem_.find_latest_size(id)) {
     return and_then(filesystem_.watch_size(id),
@@ -221,11 +230,13 @@ Task<Result<Reply>> Operations::write(Request& request) {
       CO_TRY(co_await clear_privileges_before_write(filesystem_, id, caller, tracker))) {
     co_await permissions_.refresh_open_file(inode);
   }
+  const bool is_synchronous = (input.flags & O_DSYNC) != 0;  // O_SYNC includes this bit.
   // The kernel derives the offset of an append from its cached size, which may be stale.
   WriteOptions options{.is_append = request.is_append(),
                        .end_check = request.end_check,
                        .clears_privileges = (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0,
                        .caller = &caller,
+                       .must_be_readable = is_synchronous,
                        .shared_data = request.share_arguments(arguments.get_remaining()),
                        .receipt = get_receipt(request)};
   CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
@@ -233,8 +244,8 @@ Task<Result<Reply>> Operations::write(Request& request) {
   if (pages_.has_pages(inode)) {
     co_await pages_.invalidate_pages(inode);
   }
-  if ((input.flags & O_DSYNC) != 0) {  // O_SYNC includes this bit.
-    CO_TRY(co_await filesystem_.synchronize(id));
+  if (is_synchronous) {
+    CO_TRY(co_await filesystem_.commit_file(id));
   }
   options.shared_data = {};  // The delay must not keep the data allocated.
   co_await throttle_.delay_write_reply(request);
@@ -249,8 +260,10 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   uint64_t copied_size = get_copied_size(request);
   while (copied_size < total_size) {
     const size_t size = std::min(total_size - copied_size, Filesystem::kMaxTransferSize);
+    Result<BufferList> data = co_await read_until_loss(source, input.off_in + copied_size, size);
     const Result<size_t> chunk_size =
-        co_await copy_chunk(filesystem_, request, source, target, copied_size, size);
+        data ? co_await write_chunk(filesystem_, request, target, copied_size, std::move(*data))
+             : Result<size_t>(Failure(data.error()));
     if (!chunk_size && copied_size == 0) {
       co_return Failure(chunk_size.error());
     }
@@ -264,7 +277,7 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
   co_await pages_.invalidate_pages(input.nodeid_out);
   // The request does not show O_SYNC, and the kernel sends no FSYNC after it.
   if (table_.get_inode(input.nodeid_out).may_have_synchronous_descriptor) {
-    CO_TRY(co_await filesystem_.synchronize(target));
+    CO_TRY(co_await filesystem_.commit_file(target));
   }
   co_return Reply{.body = fuse_write_out{.size = static_cast<uint32_t>(copied_size)}};
 }
@@ -283,11 +296,15 @@ Task<Result<Reply>> Operations::synchronize(Request& request) {
   if (request.header.opcode == FUSE_FSYNCDIR) {
     CO_TRY(co_await filesystem_.synchronize_entries(id));
   }
+  const bool must_fail = loss_reports_.has_begun_report(request);
+  if (filesystem_.may_acknowledge_loss(id)) {
+    loss_reports_.begin_report(request);
+  }
   const Result<> result = co_await filesystem_.synchronize(id);
   if (!result && result.error().code == EIO) {
     CO_TRY(co_await accept_lost_data(request, id));
   }
-  CO_TRY(result);
+  CO_TRY(must_fail ? make_error(EIO) : result);
   co_return Reply{};
 }
 

@@ -1,34 +1,68 @@
 // What a program can do with a file that has lost deferred data. See docs/durability.md.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "base/log.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "fuse/caller/caller_permissions.h"
 #include "fuse/operations/operations.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 
-// As at a bad sector, the call is short and the next one fails. A short page READ would mean the
-// end of the file instead.
-Task<Result<Reply>> Operations::read_before_loss(const Request& request, InodeId id, Error error) {
-  const auto input = request.get_argument<fuse_read_in>();
-  if (error.code == EIO && !request.is_page_read()) {
-    const uint64_t end = CO_TRY(co_await filesystem_.read_lost_offset(id)).value_or(0);
-    if (input.offset < end && end - input.offset < input.size) {
-      BufferList data = CO_TRY(co_await filesystem_.read(id, input.offset, end - input.offset));
-      co_return Reply{.data = std::move(data)};
-    }
+Task<Result<std::optional<uint64_t>>> Operations::find_loss_at_open(const Request& request,
+                                                                    InodeId id) {
+  const KernelInode& inode = table_.get_inode(request.header.nodeid);
+  const uint32_t flags = request.get_argument<fuse_open_in>().flags;
+  const bool is_sealed = inode.is_immutable && !is_read_only_ && !is_snapshot_inode(id);
+  if (inode.is_directory || is_sealed || !LossReports::allows_acceptance(flags)) {
+    return std::optional<uint64_t>();
+  }
+  return filesystem_.read_lost_offset(id);
+}
+
+Task<Result<Reply>> Operations::open_lost_file(Request& request, InodeId id) {
+  // Release 1.3.0 leaves such files. The kernel would end a sendfile() without a request.
+  if ((request.get_argument<fuse_open_in>().flags & O_ACCMODE) == O_RDONLY &&
+      CO_TRY(co_await filesystem_.get_attributes(id)).size == 0) {
+    CO_TRY(co_await filesystem_.read(id, 0, 1));
+  }
+  request.has_immutable_file = false;  // The page cache cannot end a read inside a page.
+  const fuse_open_out reply = make_open_reply(request.header.nodeid);
+  loss_reports_.add_descriptor(request.header.nodeid, reply.fh);
+  co_return Reply{.body = reply};
+}
+
+// As at a bad sector, the call is short and the next one fails.
+Task<Result<BufferList>> Operations::read_until_loss(InodeId id, uint64_t offset, size_t size) {
+  return then(filesystem_.read(id, offset, size),
+              [=, this](Result<BufferList>&& data) -> Task<Result<BufferList>> {
+                if (data || data.error().code != EIO) {
+                  return std::move(data);
+                }
+                return read_before_loss(id, offset, size, std::move(data.error()));
+              });
+}
+
+Task<Result<BufferList>> Operations::read_before_loss(InodeId id, uint64_t offset, size_t size,
+                                                      Error error) {
+  const uint64_t end = CO_TRY(co_await filesystem_.read_lost_offset(id)).value_or(0);
+  if (offset < end && end - offset < size) {
+    co_return co_await filesystem_.read(id, offset, end - offset);
   }
   co_return Failure(std::move(error));
 }
 
 Task<Result<>> Operations::accept_lost_data(const Request& request, InodeId id) {
-  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem_.read_lost_offset(id));
-  if (!offset || is_read_only_) {
+  if (is_read_only_ || is_snapshot_inode(id) || !loss_reports_.may_accept_loss(request)) {
     co_return {};
   }
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem_.read_lost_offset(id));
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
-  if (CallerPermissions(request.header).may_access(rules, W_OK).value_or(request.header.uid == 0) &&
+  if (offset &&
+      CallerPermissions(request.header).may_access(rules, W_OK).value_or(request.header.uid == 0) &&
       !is_frozen_()) {
+    loss_reports_.begin_report(request);
     CO_TRY(co_await filesystem_.accept_lost_data(id));
     log_info("user {} has accepted the loss of data in inode {} from offset {}", request.header.uid,
              id.number, *offset);

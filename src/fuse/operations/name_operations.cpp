@@ -75,6 +75,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
   end_lookups(request);
   CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};
   if (!entry.was_created && (input.flags & O_TRUNC) != 0) {
+    open_files_.begin_open(request,
+                           request.entry_inode);  // Else a seal could follow the truncation.
     RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
     const AttributeChanges changes{
         .size = 0,

@@ -19,8 +19,9 @@ constexpr uint64_t kStatBlockSize = 512;
 
 template <auto Execute>
 Task<Result<Reply>> Operations::access_file(Request& request) {
-  if (!access_times_.is_access(request) || is_frozen_() ||
-      is_snapshot_inode(table_.get_inode(request.header.nodeid).id)) {
+  const KernelInode& inode = table_.get_inode(request.header.nodeid);
+  if (!access_times_.is_access(request, inode, pages_) || is_frozen_() ||
+      is_snapshot_inode(inode.id)) {
     return (this->*Execute)(request);
   }
   const InodeId id = TRY(resolve_inode(request.header.nodeid));
@@ -42,6 +43,7 @@ Operations::Handler Operations::find_handler(uint32_t opcode) {
       return {.execute = &Operations::access_file<&Operations::read_symlink>,
               .is_repeatable = true};
     case FUSE_OPEN:
+      return {.execute = &Operations::access_file<&Operations::open>, .is_repeatable = true};
     case FUSE_OPENDIR:
       return {.execute = &Operations::open, .is_repeatable = true};
     case FUSE_READ:

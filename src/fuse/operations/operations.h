@@ -4,8 +4,10 @@
 #include <sys/mount.h>
 
 #include "fs/filesystem.h"
+#include "fuse/attributes/open_file_tracker.h"
 #include "fuse/attributes/permission_synchronizer.h"
 #include "fuse/caller/lookup_caller.h"
+#include "fuse/loss/loss_reports.h"
 #include "fuse/mapping/page_invalidator.h"
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/metadata_cache.h"
@@ -35,7 +37,8 @@ class Operations {
   Operations(EventLoop& loop, WorkerThreads& workers, MountWorker& worker, Filesystem& filesystem,
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache,
-             PermissionSynchronizer& permissions, RequestThrottle& throttle, bool has_acls,
+             PermissionSynchronizer& permissions, RequestThrottle& throttle,
+             LossReports& loss_reports, OpenFileTracker& open_files, bool has_acls,
              std::function<bool()> is_frozen, uint64_t mount_flags)
       : loop_(loop),
         workers_(workers),
@@ -48,6 +51,8 @@ class Operations {
         metadata_cache_(metadata_cache),
         permissions_(permissions),
         throttle_(throttle),
+        loss_reports_(loss_reports),
+        open_files_(open_files),
         access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
         is_read_only_((mount_flags & MS_RDONLY) != 0),
@@ -116,9 +121,15 @@ class Operations {
   Task<Result<Reply>> lookup_found_file(Request& request, std::string_view name, InodeId id);
 
   // loss_operations.cpp
-  // For a READ that has failed with `error`. Returns its part below the lost offset, if it has one.
-  Task<Result<Reply>> read_before_loss(const Request& request, InodeId id, Error error);
-  // For an FSYNC that reports a loss. Has no effect unless its caller may write the file.
+  // Yields the lost offset of the file, unless that has no effect on the OPEN `request`.
+  Task<Result<std::optional<uint64_t>>> find_loss_at_open(const Request& request, InodeId id);
+  Task<Result<Reply>> open_lost_file(Request& request, InodeId id);
+  // As Filesystem::read(), but is short if the range contains the lost offset.
+  Task<Result<BufferList>> read_until_loss(InodeId id, uint64_t offset, size_t size);
+  // For such a read that has failed with `error`.
+  Task<Result<BufferList>> read_before_loss(InodeId id, uint64_t offset, size_t size, Error error);
+  // For an FSYNC that reports a loss. Has no effect unless it is that of `sync FILE`, and its
+  // caller may write the file.
   Task<Result<>> accept_lost_data(const Request& request, InodeId id);
 
   // moved_inode_checks.cpp
@@ -186,6 +197,7 @@ class Operations {
   Task<Result<bool>> is_from_chown(const Request& request, InodeId id);
   Task<Result<Reply>> read_symlink(Request& request);
   Task<Result<Reply>> open(Request& request);
+  Task<Result<Reply>> open_permitted_file(Request& request);
   Task<Result<Reply>> read(Request& request);
   Task<Result<Reply>> write(Request& request);
   Task<Result<Reply>> copy_range(Request& request);
@@ -245,6 +257,8 @@ class Operations {
   KernelMetadataCache& metadata_cache_;
   PermissionSynchronizer& permissions_;
   RequestThrottle& throttle_;
+  LossReports& loss_reports_;
+  OpenFileTracker& open_files_;
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};

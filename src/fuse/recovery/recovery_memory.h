@@ -67,7 +67,9 @@ enum class EntryKind : uint32_t {
   // The opcode above the 32 bits of the parent of a CREATE or the thread of another request, and
   // the size in its reply. Release 1.3.0 has the key 0 for a SETATTR or LINK.
   kSizeCaller,
-  kWriteHistory,  // The index of a value of a WriteHistory, and that value.
+  kWriteHistory,      // The index of a value of a WriteHistory, and that value.
+  kAcceptingHandle,   // The file handle.
+  kReportingRequest,  // The file handle, and the identifier of the FSYNC.
 };
 
 // One item of the state that few inodes have.

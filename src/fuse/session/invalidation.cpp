@@ -15,6 +15,13 @@ Task<> KernelSession::invalidate_pages(InodeId id) {
   return pages_.invalidate_pages(table_.find_inode(id));
 }
 
+Task<> KernelSession::drop_clean_pages(InodeId id) {
+  const KernelInodeId inode = table_.find_inode(id);
+  return pages_.has_pages(inode) && !writable_pages_.may_have_stores(inode)
+             ? pages_.invalidate_pages(inode)
+             : Task<>();
+}
+
 void KernelSession::recall_file(InodeId id) { writable_pages_.recall_file(table_.find_inode(id)); }
 
 Task<> KernelSession::revoke_attributes(InodeId id) {
@@ -69,7 +76,15 @@ std::vector<InodeId> KernelSession::list_snapshot_inodes() const {
 }
 
 bool KernelSession::has_unreported_loss(InodeId id) const {
-  return !store_errors_.check_publication(id);
+  return store_errors_.has_unshared_loss(id);
+}
+
+// The flush of the pages that an earlier incarnation has served shows whether they had stores.
+std::optional<IntentKind> KernelSession::find_obsolete_intent(InodeId id, uint32_t tag) const {
+  const std::optional<IntentKind> kind = store_errors_.find_obsolete_intent(id, tag);
+  return kind == IntentKind::kMapping && writable_pages_.may_have_stores(table_.find_inode(id))
+             ? std::nullopt
+             : kind;
 }
 
 Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrunk) {

@@ -79,6 +79,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void invalidate_attributes(InodeId id) override;
   [[nodiscard]] bool has_pages(InodeId id) const override;
   Task<> invalidate_pages(InodeId id) override;
+  Task<> drop_clean_pages(InodeId id) override;
   void recall_file(InodeId id) override;
   Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
@@ -97,9 +98,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> update_permissions(Attributes attributes, uint64_t version) override;
   void refresh_permissions() override;
   uint32_t get_deferral_tag() override { return store_errors_.get_deferral_tag(); }
-  [[nodiscard]] bool can_withdraw_intent(InodeId id, uint32_t tag) const override {
-    return store_errors_.can_withdraw_intent(id, tag);
-  }
+  [[nodiscard]] std::optional<IntentKind> find_obsolete_intent(InodeId id,
+                                                               uint32_t tag) const override;
   [[nodiscard]] bool may_have_synchronous_descriptor(InodeId id) const override {
     return table_.get_inode(table_.find_inode(id)).may_have_synchronous_descriptor;
   }

@@ -148,7 +148,8 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 void KernelSession::create_operations() {
   operations_.emplace(
       loop_, workers_, mount_worker_, *filesystem_, table_, names_, directory_mover_, pages_,
-      metadata_cache_, permissions_, throttle_, filesystem_->has_acls() && can_enforce_acls(),
+      metadata_cache_, permissions_, throttle_, store_errors_.get_reports(), open_files_,
+      filesystem_->has_acls() && can_enforce_acls(),
       [this] {
         return scheduler_.get_change_policy() == ChangePolicy::kWait && change_drain_count_ == 0 &&
                mode_ == Mode::kServing && !scheduler_.is_stopped();

@@ -133,14 +133,24 @@ class DeferralClient : public HistoryClient {
 
   Result<> read_file(uint64_t file_number) {
     std::optional<BenchFile> file;
-    TRY(record_call({.action = HistoryAction::kOpen}, [&]() -> Result<> {
+    // Returns true if the file has lost all its data, which only release 1.3.0 leaves empty.
+    const auto open_for_reading = [&]() -> Result<bool> {
       Result<BenchFile> result =
           get_context().mount.open_file(get_path(file_number), O_RDONLY, ENOENT);
-      if (result || result.error().code != ENOENT) {
-        file = TRY(std::move(result));
+      if (!result && (result.error().code == ENOENT || result.error().code == EIO)) {
+        return result.error().code == EIO;
       }
-      return {};
-    }));
+      file = TRY(std::move(result));
+      return false;
+    };
+    TRY(record_call({.action = HistoryAction::kOpen}, open_for_reading,
+                    [&](HistoryEvent& event, const Result<bool>& is_lost) {
+                      if (*is_lost) {
+                        event.action = HistoryAction::kLostRead;
+                        event.object = make_object(file_number, 0);
+                        event.value = kInitialValue;
+                      }
+                    }));
     if (!file) {
       return {};
     }

@@ -4,7 +4,7 @@ Each job calls munmap while its node has no disk path:
 - `descriptor` has stored, and keeps its descriptor. It is signaled, or its close gives EIO.
 - `child` has stored to the pages that its parent has mapped and loaded, and is signaled.
 - `reader` has a read-only mapping of that file through an O_RDWR descriptor, and is signaled.
-Another node can then rename the directory of the files, but not the files.
+Another node can then rename neither the files nor their directory.
 """
 
 import ctypes
@@ -19,6 +19,7 @@ from multiprocessing.synchronize import Barrier
 from fault_cluster import Cluster, exit_with_verdict, write_file
 from node_log import wait_for_log_line
 from shared_mapping import libc, map_file, unmap_file
+from uncommitted_changes import get_error
 
 SIZE, TIMEOUT = mmap.PAGESIZE, 90
 
@@ -72,12 +73,12 @@ def main() -> int:
         for variant, job in jobs.items():
             job.join(TIMEOUT)
             actual[variant] = abs(job.exitcode)
-        os.rename(cluster.get_path(0, "staging"), cluster.get_path(0, "done"))
-        try:
-            os.rename(cluster.get_path(0, "done/b"), cluster.get_path(0, "b"))
-        except OSError as error:
-            actual["rename"] = error.errno
-    expected = {"child": signal.SIGBUS, "reader": signal.SIGBUS, "rename": errno.EIO}
+        cluster.wait_until_healthy()
+        os.listdir(directory)  # Returns once the node has recorded its losses.
+        for name in ("staging/b", "staging"):
+            actual[name] = get_error(os.rename, cluster.get_path(0, name), cluster.get_path(0, "b"))
+    expected = {"child": signal.SIGBUS, "reader": signal.SIGBUS}
+    expected |= {"staging/b": errno.EIO, "staging": errno.EIO}
     print(f"{expected=} {actual=}")
     return int(actual.pop("descriptor") not in (errno.EIO, signal.SIGBUS) or actual != expected)
 

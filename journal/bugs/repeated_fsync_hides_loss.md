@@ -1,0 +1,14 @@
+# A repeated `fsync` hid the loss that it had accepted
+
+**Found by:** An independent tester, a model.
+
+**Symptom:** The daemon crashed after it had committed the acceptance. The repeated FSYNC found no mark and returned 0, so no call ever reported the loss.
+
+**Cause:** FSYNC is repeated without a receipt.
+
+**Fix:** Before it ends a loss of deferred writes or of stores, the request is noted in the recovery record, and each repetition fails. A synchronous write or
+copy no longer acknowledges any loss.
+
+**Cost:** None.
+
+**Test:** `tests/scenarios/regressions/recovery/repeated_fsync_hides_loss.py`.

@@ -1,0 +1,45 @@
+// Which descriptors may accept a loss of data, and which FSYNC requests have begun to end one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "fuse/names/inode_table.h"
+#include "fuse/protocol/request.h"
+
+namespace rollfs {
+
+// Both survive a rejoin and a crash of the daemon. A live upgrade has no running FSYNC, and passes
+// on no descriptor, whose fsync() then only reports the loss.
+class LossReports {
+ public:
+  explicit LossReports(InodeTable& table) : table_(table) {}
+
+  // True for the descriptors of `sync FILE`, which opens a file for writing only if it cannot read
+  // it. The routine fsync() of a writer must not accept the loss of another one.
+  static bool allows_acceptance(uint32_t open_flags);
+  // Call it for such a descriptor of a file that has lost deferred data.
+  void add_descriptor(KernelInodeId inode, uint64_t file_handle);
+  void erase_descriptor(KernelInodeId inode, uint64_t file_handle);
+  void erase_inode(KernelInodeId inode);
+
+  // The next three take an FSYNC.
+  [[nodiscard]] bool may_accept_loss(const Request& request) const;
+  // Precedes the commit that ends a loss. A repetition of `request` finds none, but must fail.
+  void begin_report(const Request& request);
+  [[nodiscard]] bool has_begun_report(const Request& request) const;
+
+  // Reads the RecoveryRecord of the table.
+  void recover_state();
+
+ private:
+  using Descriptor = std::pair<KernelInodeId, uint64_t>;  // With the file handle.
+
+  static Descriptor get_descriptor(const Request& request);
+
+  InodeTable& table_;
+  std::set<Descriptor> accepting_descriptors_;
+  std::map<Descriptor, uint64_t> reporting_requests_;  // The identifier of the last one.
+};
+
+}  // namespace rollfs
