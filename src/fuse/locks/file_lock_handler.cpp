@@ -218,6 +218,7 @@ void FileLockHandler::record_close(const Request& request) {
     }
   }
   release_process_locks(request.header.nodeid, input.lock_owner);
+  flushed_descriptions_.emplace(request.header.nodeid, input.fh);
 }
 
 void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner) {
@@ -229,6 +230,7 @@ void FileLockHandler::release_process_locks(KernelInodeId inode, uint64_t owner)
 
 void FileLockHandler::release_description_locks(KernelInodeId inode, uint64_t file_handle) {
   lost_locks_.record_release(inode, file_handle);
+  flushed_descriptions_.erase({inode, file_handle});
   for (auto next = owners_.lower_bound({.inode = inode});
        next != owners_.end() && next->first.inode == inode;) {
     if (const auto entry = next++; entry->second == file_handle) {
@@ -277,6 +279,10 @@ Task<> FileLockHandler::execute_call(LockCall& call) {
     };
     if (close_barrier_.has_page_read(is_other_owner, TimePoint::max())) {
       co_await wait_for_closes(get_target({call.header.nodeid, get_lock_kind(call.input)}));
+    }
+    if (call.header.opcode != FUSE_GETLK && get_lock_kind(call.input) == FileLockKind::kFcntl &&
+        flushed_descriptions_.contains({call.header.nodeid, call.input.fh})) {
+      co_await check_earlier_close(call);
     }
     co_await scheduler_.wait_for_lease();
   }
@@ -348,6 +354,13 @@ Task<Result<std::optional<FileLock>>> FileLockHandler::perform_operation(LockCal
     withdraw_owner(key);
   }
   co_return std::nullopt;
+}
+
+// The FLUSH of another thread's close() can overtake the request of a call that has its descriptor.
+Task<> FileLockHandler::check_earlier_close(LockCall& call) {
+  if (co_await is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid))) {
+    check_descriptor(call);
+  }
 }
 
 void FileLockHandler::check_descriptor(LockCall& call) const {

@@ -93,6 +93,7 @@ class FileLockHandler {
   Task<> supervise_call(fuse_in_header header, fuse_lk_in input);
   Task<> execute_call(LockCall& call);
   Task<Result<std::optional<FileLock>>> perform_operation(LockCall& call);
+  Task<> check_earlier_close(LockCall& call);
   void check_descriptor(LockCall& call) const;
   void send_error(const LockCall& call, int error_code) const;
   void fail_call(LockCall& call, int error_code);
@@ -123,6 +124,8 @@ class FileLockHandler {
 
   OwnerTable owners_;
   std::set<OwnerKey> confirmed_owners_;  // Those that a reply has told of a lock.
+  // The descriptions that have had a FLUSH but no RELEASE, by inode and file handle.
+  std::set<std::pair<KernelInodeId, uint64_t>> flushed_descriptions_;
   IntrusiveList<LockCall> calls_;        // Those that are not answered.
   TaskScope tasks_;
 };

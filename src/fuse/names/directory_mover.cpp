@@ -24,6 +24,11 @@ constexpr int kMaxFailedMoveCount = 8;
 // Moves whose paths cross can undo each other without end, so later lookups extend no deadline.
 constexpr int kMaxUntimedLookupCount = 16;
 
+bool is_handle_lookup(const Request& request) {
+  return request.header.opcode == FUSE_LOOKUP &&
+         !is_valid_name(ArgumentReader(request.arguments).read_string());
+}
+
 }  // namespace
 
 void DirectoryMover::watch_directory(InodeId id) {
@@ -190,7 +195,7 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
           }
         });
     while (!barrier->is_finished()) {
-      co_await barrier->wait_until(check_deadline(move));
+      pin.is_waiting_for_lock = !co_await barrier->wait_until(check_deadline(move));
     }
   }
   const WorkerJobKey key{WorkerJobKind::kMoveDirectory, name.parent,
@@ -200,10 +205,12 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
   while (!job->is_finished()) {
     const TimePoint start_time = dependencies_.loop.get_time();
     co_await job->wait_until(check_deadline(move));
-    if (!is_timed && !dependencies_.worker.is_waiting_for_lock(key)) {
+    pin.is_waiting_for_lock = dependencies_.worker.is_waiting_for_lock(key);
+    if (!is_timed && !pin.is_waiting_for_lock) {
       move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
     }
   }
+  pin.is_waiting_for_lock = false;
   co_return job->get_result().error_code;
 }
 
@@ -225,8 +232,7 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
     if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
         header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
         header.opcode == FUSE_RMDIR || request.arrival_time > start_time + (kMoveTimeout / 2) ||
-        (header.opcode == FUSE_LOOKUP &&
-         !is_valid_name(ArgumentReader(request.arguments).read_string()))) {
+is_handle_lookup(request)) {
       return false;
     }
     return std::ranges::count(pin.parents, header.nodeid) > 0 ||
@@ -240,8 +246,15 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
            request.get_argument<fuse_rename_in>().newdir != request.header.nodeid &&
            now < request.arrival_time + (kMoveTimeout / 2) && !is_changing_directories();
   };
+  // The holder can also be waiting in the kernel, without a request. That ends in a deadlock only
+  // through a call that waits for a move, or for a freeze that waits for the renaming node.
+  const auto may_wait_for_move = [](const PendingRequest& request) {
+    return request.state == RequestState::kWaiting || is_handle_lookup(request);
+  };
+  const bool has_independent_holder = pin.is_waiting_for_lock && !is_changing_directories() &&
+                                      std::ranges::none_of(dependencies_.requests, may_wait_for_move);
   if (now < start_time + kStalledCallTimeout &&
-      (std::ranges::any_of(dependencies_.requests, may_hold_lock) ||
+      (has_independent_holder || std::ranges::any_of(dependencies_.requests, may_hold_lock) ||
        std::ranges::any_of(dependencies_.requests, has_taken_rename_mutex))) {
     deadline = std::max(deadline, now + (kMoveTimeout / 2));
   }

@@ -29,6 +29,7 @@ struct NamePin {
   std::vector<DirectoryLocation> path;  // From the root to `target`.
   Name lookup_name;                     // `target`, or a temporary name on the way there.
   bool may_have_moved_back = false;
+  bool is_waiting_for_lock = false;  // The move waits for the kernel's lock on a directory.
   WaitQueue move_finished;
 };
 
