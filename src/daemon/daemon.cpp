@@ -169,6 +169,13 @@ Result<> Daemon::create_control_server(FileDescriptor listener) {
     handler = std::bind_front(run_command_on_device, device_number_, handler);
   }
   control_server_ = TRY(ControlServer::create(*reactor_, std::move(listener), std::move(commands)));
+  Result<FileDescriptor> device_listener = open_device_listener(device_number_);
+  if (const Result<> result = device_listener
+                                  ? control_server_->add_listener(std::move(*device_listener))
+                                  : Failure(device_listener.error());
+      !result) {
+    log_warning("commands in containers cannot reach this daemon: {}", result.error().to_string());
+  }
   return {};
 }
 

@@ -4,21 +4,28 @@
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
 
+#include "daemon/daemon.h"
 #include "daemon/supervisor/supervisor.h"
 #include "fuse/caller/process_watcher.h"
+#include "node/control/cluster_commands.h"
 #include "node/control/control_client.h"
+#include "node/control/control_protocol.h"
+#include "node/mount_options.h"
 
 namespace rollfs {
 
 Result<std::optional<FileDescriptor>> reuse_running_mount(const KernelMountOptions& options,
                                                           const std::string& option_list) {
   TRY(check_not_mounted(options.mountpoint));
-  const Result<nlohmann::json> status = request_status_without_view(options.mountpoint);
+  const Result<nlohmann::json> status = call_original_daemon(
+      options.mountpoint, {{"command", kStatusCommand}, {kOmitViewArgument, true}});
   if (!status || !status->contains("connection")) {
     return std::nullopt;
   }
   const nlohmann::json& connection = status->at("connection");
-  if (connection.at("disk") != options.source || connection.at("options") != option_list) {
+  const std::string current_list = connection.at("options");
+  const std::optional<std::string> changes = TRY(find_option_changes(current_list, option_list));
+  if (connection.at("disk") != options.source || !changes) {
     return make_error(
         EBUSY,
         "the previous mount at {} is still in use, as by a container, and has disk {} "
@@ -29,6 +36,10 @@ Result<std::optional<FileDescriptor>> reuse_running_mount(const KernelMountOptio
   if (!device.is_valid()) {
     return make_system_error("cannot reuse the previous mount at {}, which is still in use",
                              options.mountpoint.string());
+  }
+  if (current_list != option_list) {  // The effect of `rollfs tune` ends with the unmount.
+    TRY(call_original_daemon(options.mountpoint, {{"command", kTuneCommand}, {"options", *changes}},
+                             kClusterCommandTimeout));
   }
   TRY(mount_connection(device.get(), options));
   return open_process(connection.at("supervisor_pid"));

@@ -7,7 +7,8 @@
 namespace rollfs {
 
 // Returns a pidfd of the supervisor whose filesystem is mounted again, or nothing if no daemon
-// serves the mountpoint. Fails with EBUSY if that daemon has another disk or `option_list`.
+// serves the mountpoint. Fails with EBUSY if that daemon has another disk, or differs from
+// `option_list` in more than `rollfs tune` can change.
 Result<std::optional<FileDescriptor>> reuse_running_mount(const KernelMountOptions& options,
                                                           const std::string& option_list);
 

@@ -191,6 +191,18 @@ Result<std::string> change_mount_options(std::string_view text, std::string_view
   return fmt::to_string(fmt::join(items, ","));
 }
 
+Result<std::optional<std::string>> find_option_changes(std::string_view current,
+                                                       std::string_view expected) {
+  const MountOptions options = TRY(parse_mount_options(expected));
+  const std::string changes =
+      fmt::format("cache_size={},{},durability={}", options.filesystem.cache_size,
+                  options.is_hard ? "hard" : "soft",
+                  options.filesystem.durability == DurabilityMode::kClose ? "close" : "write");
+  return TRY(change_mount_options(current, changes)) == TRY(change_mount_options(expected, ""))
+             ? std::optional(changes)
+             : std::nullopt;
+}
+
 std::string make_default_node_name(const std::string& mountpoint) {
   utsname system{};
   CHECK(::uname(&system) == 0);

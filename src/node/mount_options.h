@@ -47,6 +47,11 @@ Result<MountOptions> parse_mount_options(std::string_view text);
 // result has no `soft`, `nowriteback` or `durability=write`, which earlier releases lack.
 Result<std::string> change_mount_options(std::string_view text, std::string_view changes);
 
+// Returns the `changes` that turn the list `current` into the list `expected`, or nothing if those
+// differ in an option that a live mount cannot change.
+Result<std::optional<std::string>> find_option_changes(std::string_view current,
+                                                       std::string_view expected);
+
 // Returns "HOSTNAME:MOUNTPOINT", shortened to the limit of `name`.
 std::string make_default_node_name(const std::string& mountpoint);
 

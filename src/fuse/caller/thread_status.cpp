@@ -206,9 +206,10 @@ CallPhase read_call_phase(uint32_t thread_id) {
   if (stack.find(" lookup_one") != std::string::npos) {
     return CallPhase::kUnknown;  // A filesystem above this one is about to use a name.
   }
-  constexpr std::array kChanges = {"lookup_open", "vfs_create",  "vfs_mknod",
-                                   "vfs_mkdir",   "vfs_symlink", "vfs_link",
-                                   "vfs_unlink",  "vfs_rmdir",   "vfs_rename"};
+  constexpr std::array kChanges = {
+      "lookup_open",     "vfs_create",  "vfs_mknod",      "vfs_mkdir",    "vfs_symlink",
+      "vfs_link",        "vfs_unlink",  "vfs_rmdir",      "vfs_rename",   "vfs_setxattr",
+      "vfs_removexattr", "vfs_set_acl", "vfs_remove_acl", "notify_change"};
   return std::ranges::any_of(kChanges, has_frame) ? CallPhase::kDirectoryChange
                                                   : CallPhase::kUnknown;
 }

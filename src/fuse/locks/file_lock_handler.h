@@ -126,7 +126,7 @@ class FileLockHandler {
   std::set<OwnerKey> confirmed_owners_;  // Those that a reply has told of a lock.
   // The descriptions that have had a FLUSH but no RELEASE, by inode and file handle.
   std::set<std::pair<KernelInodeId, uint64_t>> flushed_descriptions_;
-  IntrusiveList<LockCall> calls_;        // Those that are not answered.
+  IntrusiveList<LockCall> calls_;  // Those that are not answered.
   TaskScope tasks_;
 };
 

@@ -232,7 +232,7 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
     if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
         header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
         header.opcode == FUSE_RMDIR || request.arrival_time > start_time + (kMoveTimeout / 2) ||
-is_handle_lookup(request)) {
+        is_handle_lookup(request)) {
       return false;
     }
     return std::ranges::count(pin.parents, header.nodeid) > 0 ||
@@ -251,8 +251,9 @@ is_handle_lookup(request)) {
   const auto may_wait_for_move = [](const PendingRequest& request) {
     return request.state == RequestState::kWaiting || is_handle_lookup(request);
   };
-  const bool has_independent_holder = pin.is_waiting_for_lock && !is_changing_directories() &&
-                                      std::ranges::none_of(dependencies_.requests, may_wait_for_move);
+  const bool has_independent_holder =
+      pin.is_waiting_for_lock && !is_changing_directories() &&
+      std::ranges::none_of(dependencies_.requests, may_wait_for_move);
   if (now < start_time + kStalledCallTimeout &&
       (has_independent_holder || std::ranges::any_of(dependencies_.requests, may_hold_lock) ||
        std::ranges::any_of(dependencies_.requests, has_taken_rename_mutex))) {

@@ -24,7 +24,7 @@ Failure make_socket_error(std::string_view action) {
                          : make_system_error("cannot {}", action);
 }
 
-// Only the mountpoint that the daemon was given names its socket.
+// Only the mountpoint that the daemon was given names the socket that outlasts a live upgrade.
 Result<FileDescriptor> connect_through_path(const std::filesystem::path& path) {
   const auto is_refused = [](const Result<FileDescriptor>& socket) {
     return !socket && socket.error().code == ECONNREFUSED;
@@ -37,19 +37,21 @@ Result<FileDescriptor> connect_through_path(const std::filesystem::path& path) {
       }
     }
   }
-  return socket;
+  return is_refused(socket) ? connect_to_device_listener(path) : std::move(socket);
 }
 
-Result<FileDescriptor> connect_to_daemon(const std::filesystem::path& mountpoint,
-                                         Duration timeout) {
+using Connector = decltype(&connect_through_path);
+
+Result<FileDescriptor> connect_to_daemon(const std::filesystem::path& mountpoint, Duration timeout,
+                                         Connector connect) {
   const TimePoint start = SystemClock().get_time();
-  Result<FileDescriptor> socket = connect_through_path(mountpoint);
+  Result<FileDescriptor> socket = connect(mountpoint);
   while (!socket && socket.error().code == EAGAIN) {
     if (timeout != kNoControlTimeout && SystemClock().get_time() - start >= timeout) {
       return make_error(ETIMEDOUT, "the daemon does not answer");
     }
     std::this_thread::sleep_for(kConnectRetryDelay);
-    socket = connect_through_path(mountpoint);
+    socket = connect(mountpoint);
   }
   const timeval limit{.tv_sec = timeout / 1s, .tv_usec = (timeout % 1s) / 1us};
   if (socket &&
@@ -95,8 +97,8 @@ Result<std::string> receive_response(int socket) {
 }
 
 Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Json& request,
-                               Duration timeout) {
-  const FileDescriptor socket = TRY(connect_to_daemon(mountpoint, timeout));
+                               Duration timeout, Connector connect = connect_through_path) {
+  const FileDescriptor socket = TRY(connect_to_daemon(mountpoint, timeout, connect));
   TRY(send_request(socket.get(), serialize_control_message(request)));
   const std::string text = TRY(receive_response(socket.get()));
   if (text.empty()) {
@@ -143,10 +145,22 @@ Result<Json> call_daemon(const std::filesystem::path& mountpoint, const Json& re
       }
     }
   }
+  if (is_wrong_mount(result)) {
+    Result<Json> other =
+        exchange_messages(mountpoint, message, timeout, connect_to_device_listener);
+    if (other || other.error().code != ECONNREFUSED) {
+      result = std::move(other);
+    }
+  }
   if (!result) {
     return add_context(result.error(), mountpoint.string());
   }
   return result;
+}
+
+Result<Json> call_original_daemon(const std::filesystem::path& mountpoint, const Json& request,
+                                  Duration timeout) {
+  return exchange_messages(mountpoint, request, timeout, connect_to_control_listener);
 }
 
 Result<Json> request_status(const std::filesystem::path& mountpoint, Duration timeout) {

@@ -20,6 +20,11 @@ Result<nlohmann::json> call_daemon(const std::filesystem::path& mountpoint,
                                    const nlohmann::json& request,
                                    Duration timeout = kDefaultControlTimeout);
 
+// The same for the daemon that was started for `mountpoint`, whatever filesystem that path is on.
+Result<nlohmann::json> call_original_daemon(const std::filesystem::path& mountpoint,
+                                            const nlohmann::json& request,
+                                            Duration timeout = kDefaultControlTimeout);
+
 // Returns an object with these keys:
 //   name, pid, software_version, state (stopped, joining, serving or leaving), rejoin_count,
 //   last_error, node_id, incarnation, address, protocol_version, view_epoch (the last five are null

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <list>
 
 #include "base/log.h"
 #include "base/rate_limit.h"
@@ -83,24 +84,28 @@ Result<uid_t> authorize_client(int socket) {
 
 class SocketControlServer final : public ControlServer {
  public:
-  SocketControlServer(Reactor& reactor, FileDescriptor listener,
-                      std::unique_ptr<DescriptorWatch> watch, ControlCommandTable commands)
+  SocketControlServer(Reactor& reactor, ControlCommandTable commands)
       : reactor_(reactor),
         loop_(reactor.get_environment().loop),
         commands_(std::move(commands)),
-        listener_(std::move(listener)),
-        watch_(std::move(watch)),
         clients_(loop_),
-        acceptor_(loop_) {
-    acceptor_.spawn(accept_clients());
+        acceptor_(loop_) {}
+
+  Result<> add_listener(FileDescriptor listener) override {
+    std::unique_ptr<DescriptorWatch> watch = TRY(reactor_.watch_descriptor(listener.get()));
+    listeners_.push_back({std::move(listener), std::move(watch)});
+    acceptor_.spawn(accept_clients(&listeners_.back()));
+    return {};
   }
 
-  [[nodiscard]] int get_listener() const override { return listener_.get(); }
+  [[nodiscard]] int get_listener() const override { return listeners_.front().socket.get(); }
 
   void set_accepting(bool is_accepting) override {
     acceptor_.cancel_all();
     if (is_accepting) {
-      acceptor_.spawn(accept_clients());
+      for (Listener& listener : listeners_) {
+        acceptor_.spawn(accept_clients(&listener));
+      }
     }
   }
 
@@ -113,19 +118,24 @@ class SocketControlServer final : public ControlServer {
   }
 
  private:
-  Task<> accept_clients() {
+  struct Listener {
+    FileDescriptor socket;
+    std::unique_ptr<DescriptorWatch> watch;
+  };
+
+  Task<> accept_clients(Listener* listener) {
     while (true) {
       if (clients_.get_task_count() >= kMaxClientCount) {
         co_await sleep_for(loop_, kAcceptRetryDelay);
         continue;
       }
       FileDescriptor socket(
-          ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+          ::accept4(listener->socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
         clients_.spawn(serve_client(std::move(socket), std::nullopt));
         co_await yield_to_loop();
       } else if (errno == EAGAIN) {
-        co_await watch_->readable.wait();
+        co_await listener->watch->readable.wait();
       } else {
         co_await sleep_for(loop_, kAcceptRetryDelay);
       }
@@ -208,8 +218,7 @@ class SocketControlServer final : public ControlServer {
   Reactor& reactor_;
   EventLoop& loop_;
   ControlCommandTable commands_;
-  FileDescriptor listener_;
-  std::unique_ptr<DescriptorWatch> watch_;
+  std::list<Listener> listeners_;
   size_t public_client_count_ = 0;
   size_t blocking_command_count_ = 0;
   RateLimit refusal_log_limit_{10s, 4};
@@ -222,9 +231,10 @@ class SocketControlServer final : public ControlServer {
 Result<std::unique_ptr<ControlServer>> ControlServer::create(Reactor& reactor,
                                                              FileDescriptor listener,
                                                              ControlCommandTable commands) {
-  auto watch = TRY(reactor.watch_descriptor(listener.get()));
-  return std::make_unique<SocketControlServer>(reactor, std::move(listener), std::move(watch),
-                                               std::move(commands));
+  std::unique_ptr<ControlServer> server =
+      std::make_unique<SocketControlServer>(reactor, std::move(commands));
+  TRY(server->add_listener(std::move(listener)));
+  return server;
 }
 
 }  // namespace rollfs

@@ -35,7 +35,9 @@ class ControlServer {
                                                        ControlCommandTable commands);
   virtual ~ControlServer() = default;
 
-  // Returns the listening socket, to be passed to a successor process.
+  // Also serves the clients of `listener`.
+  virtual Result<> add_listener(FileDescriptor listener) = 0;
+  // Returns the first listening socket, to be passed to a successor process.
   [[nodiscard]] virtual int get_listener() const = 0;
   // While the server is not accepting, new clients wait in the backlog of the listener, and
   // accepted clients are still served. A handler may call it.

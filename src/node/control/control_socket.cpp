@@ -25,6 +25,10 @@ std::string get_default_name(std::string_view path) {
   return fmt::format("rollfs/{:02x}", fmt::join(hash, ""));
 }
 
+std::string get_device_name(dev_t device_number) {
+  return fmt::format("rollfs/device-{}", device_number);
+}
+
 std::string append_random_suffix(std::string_view name) {
   std::array<unsigned char, kSuffixByteCount> suffix{};
   randombytes_buf(suffix.data(), suffix.size());
@@ -75,6 +79,28 @@ Result<FileDescriptor> connect_if_trusted(const std::string& name, const std::st
   return socket;
 }
 
+Result<FileDescriptor> connect_by_name(const std::string& default_name, const std::string& path) {
+  Result<FileDescriptor> outcome = connect_if_trusted(default_name, path);
+  if (outcome) {
+    return outcome;
+  }
+  for (const std::string& name : list_suffixed_names(default_name)) {
+    Result<FileDescriptor> socket = connect_if_trusted(name, path);
+    if (socket) {
+      return socket;
+    }
+    if (socket.error().code != ECONNREFUSED) {
+      outcome = std::move(socket);
+    }
+  }
+  if (outcome.error().code == ECONNREFUSED) {
+    return make_error(ECONNREFUSED,
+                      "no rollfs daemon serves this path: it is not within a rollfs mount, the "
+                      "daemon is in another network namespace, or it has died");
+  }
+  return outcome;
+}
+
 }  // namespace
 
 Result<FileDescriptor> open_control_listener(const std::filesystem::path& mountpoint) {
@@ -96,26 +122,20 @@ Result<FileDescriptor> open_control_listener(const std::filesystem::path& mountp
 
 Result<FileDescriptor> connect_to_control_listener(const std::filesystem::path& mountpoint) {
   const std::string path = TRY(resolve_mountpoint(mountpoint));
-  const std::string default_name = get_default_name(path);
-  Result<FileDescriptor> outcome = connect_if_trusted(default_name, path);
-  if (outcome) {
-    return outcome;
+  return connect_by_name(get_default_name(path), path);
+}
+
+Result<FileDescriptor> open_device_listener(dev_t device_number) {
+  FileDescriptor listener =
+      TRY(open_socket(append_random_suffix(get_device_name(device_number)), &::bind));
+  if (::listen(listener.get(), SOMAXCONN) != 0) {
+    return make_system_error("cannot listen on the control socket of device {}", device_number);
   }
-  for (const std::string& name : list_suffixed_names(default_name)) {
-    Result<FileDescriptor> socket = connect_if_trusted(name, path);
-    if (socket) {
-      return socket;
-    }
-    if (socket.error().code != ECONNREFUSED) {
-      outcome = std::move(socket);
-    }
-  }
-  if (outcome.error().code == ECONNREFUSED) {
-    return make_error(ECONNREFUSED,
-                      "no rollfs daemon serves this path: it is not within a rollfs mount, the "
-                      "daemon is in another network namespace, or it has died");
-  }
-  return outcome;
+  return listener;
+}
+
+Result<FileDescriptor> connect_to_device_listener(const std::filesystem::path& path) {
+  return connect_by_name(get_device_name(get_device_number(path)), TRY(resolve_mountpoint(path)));
 }
 
 Result<uid_t> get_peer_user_id(int socket) {

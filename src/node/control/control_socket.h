@@ -24,6 +24,12 @@ Result<FileDescriptor> open_control_listener(const std::filesystem::path& mountp
 // `mountpoint`, and with EAGAIN if that is undecided because the backlog of a listener is full.
 Result<FileDescriptor> connect_to_control_listener(const std::filesystem::path& mountpoint);
 
+// A container can have the mount at another path, so each daemon also listens under a name with the
+// device number. It always has a suffix, since a live upgrade does not pass this listener on.
+Result<FileDescriptor> open_device_listener(dev_t device_number);
+// As connect_to_control_listener(), for the filesystem that contains `path`.
+Result<FileDescriptor> connect_to_device_listener(const std::filesystem::path& path);
+
 // Returns the user of the process at the other end of `socket`.
 Result<uid_t> get_peer_user_id(int socket);
 
