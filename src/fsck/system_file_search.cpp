@@ -13,6 +13,20 @@ namespace {
 constexpr uint64_t kMaxReadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxConcurrentGroupCount = 32;
 
+using BlockSet = boost::icl::interval_set<BlockNumber>;
+
+void add_blocks(BlockSet& blocks, BlockNumber first, uint64_t count) {
+  blocks.add(boost::icl::interval<BlockNumber>::right_open(first, first + count));
+}
+
+void add_retained_blocks(BlockSet& blocks, const std::vector<SlotEntry>& entries) {
+  for (const SlotEntry& entry : entries) {
+    if (entry.kind == SlotEntryKind::kRetainedBlocks) {
+      add_blocks(blocks, entry.number, entry.detail);
+    }
+  }
+}
+
 bool is_snapshot_table(ByteSpan bytes) { return decode_snapshot_table(bytes).has_value(); }
 
 bool has_quota_limits(ByteSpan bytes, const Superblock& superblock) {
@@ -45,7 +59,7 @@ class SystemFileSearch {
         files_[std::move(file.bytes)].push_back({block, checksum});
       }
     }
-    co_return {};
+    co_return co_await drop_retained_files();
   }
 
   // Sets the pointers of `name` and its copy, unless no content or several ones match. Only leaked
@@ -54,7 +68,7 @@ class SystemFileSearch {
                         const std::function<bool(ByteSpan)>& is_match) const {
     std::vector<std::vector<BlockPointer>> matches;
     for (const auto& [bytes, pointers] : files_) {
-      if (is_match(bytes)) {
+      if (!pointers.empty() && is_match(bytes)) {
         matches.push_back(pointers);
       }
     }
@@ -67,6 +81,43 @@ class SystemFileSearch {
   }
 
  private:
+  Task<Result<BlockSet>> read_retained_blocks(DeadListIndex index) {
+    BlockSet blocks;
+    for (const auto& [snapshot, list] : index.lists) {
+      for (BlockPointer pointer = list.first_page; pointer.block != 0;) {
+        const Metadata block = CO_TRY(co_await context_.reader.read_block(pointer));
+        const DeadListPage page = CO_TRY(decode_dead_list_page(block, context_.superblock));
+        add_retained_blocks(blocks, page.entries);
+        pointer = page.next;
+      }
+    }
+    co_return blocks;
+  }
+
+  // A snapshot also retains unwritten blocks, which can hold earlier versions of all system files.
+  // The current index of the dead lists is the one that accounts for the most blocks.
+  Task<Result<>> drop_retained_files() {
+    BlockSet retained;
+    for (const auto& [bytes, pointers] : files_) {
+      if (Result<DeadListIndex> index = decode_dead_list_index(bytes, context_.superblock)) {
+        const BlockSet blocks =
+            CO_TRY(ignore_damage(co_await read_retained_blocks(std::move(*index))))
+                .value_or(BlockSet()) &
+            searched_blocks_;
+        if (blocks.size() > retained.size()) {
+          retained = blocks;
+        }
+      }
+    }
+    add_retained_blocks(retained, context_.slots.retention_entries);
+    for (auto& [bytes, pointers] : files_) {
+      std::erase_if(pointers, [&](BlockPointer pointer) {
+        return boost::icl::contains(retained, pointer.block);
+      });
+    }
+    co_return {};
+  }
+
   Task<Result<>> search_group(GroupIndex group) {
     const Superblock& superblock = context_.superblock;
     std::optional<GroupHeader> header = context_.groups[group].header;
@@ -96,6 +147,7 @@ class SystemFileSearch {
 
   Task<Result<>> search_blocks(UnitRange range) {
     const Superblock& superblock = context_.superblock;
+    add_blocks(searched_blocks_, range.first, range.count);
     const Buffer data = CO_TRY(co_await read_or_zero_fill(context_.disk, range.first * kBlockSize,
                                                           range.count * kBlockSize));
     for (uint64_t index = 0; index < range.count; ++index) {
@@ -113,6 +165,7 @@ class SystemFileSearch {
   }
 
   RepairContext& context_;
+  BlockSet searched_blocks_;
   std::set<std::pair<BlockNumber, Checksum>> blocks_;
   std::set<std::pair<BlockNumber, Checksum>> successors_;
   std::map<Bytes, std::vector<BlockPointer>> files_;  // The first blocks, by the content.
@@ -134,7 +187,15 @@ Task<Result<>> recover_system_record(RepairContext& context) {
   };
   const bool lacks_table =
       is_lost(SystemFile::kSnapshotTable) && context.superblock.has_snapshot_table;
-  if (!lacks_table && !is_lost(SystemFile::kQuotaLimits)) {
+  // A node takes an erased record for that of a new volume, and replaces it without a mark.
+  const auto is_empty = [&](SystemFile name) {
+    return stored && stored->at(static_cast<size_t>(name)) == BlockPointer();
+  };
+  const bool may_lack_limits =
+      is_lost(SystemFile::kQuotaLimits) ||
+      (is_empty(SystemFile::kQuotaLimits) && is_empty(SystemFile::kSnapshotTable) &&
+       context.result.before.leaked_block_count > 0);
+  if (!lacks_table && !may_lack_limits) {
     co_return {};
   }
   SystemFileSearch search(context);
@@ -144,16 +205,16 @@ Task<Result<>> recover_system_record(RepairContext& context) {
       search.restore_pointers(record, SystemFile::kSnapshotTable, is_snapshot_table)) {
     context.add_action("restored the snapshot table, which record 0 had lost");
   }
-  if (is_lost(SystemFile::kQuotaLimits)) {
+  if (may_lack_limits) {
     if (search.restore_pointers(record, SystemFile::kQuotaLimits, [&](ByteSpan bytes) {
           return has_quota_limits(bytes, context.superblock);
         })) {
       context.add_action("restored the quota limits, which record 0 had lost");
-    } else if (!is_unwritten) {
+    } else if (!is_unwritten && is_lost(SystemFile::kQuotaLimits)) {
       context.add_action("any quota limits are lost; set them again with `rollfs quota set`");
     }
   }
-  if (is_unwritten && record == SystemRecord()) {
+  if (stored == record) {
     co_return {};
   }
   co_return co_await context.write_sectors({context.make_record(

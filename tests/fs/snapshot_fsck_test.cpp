@@ -191,6 +191,12 @@ TEST_F(SnapshotFsckTest, RestoresTheTableAfterAMemberHasReplacedRecord0) {
   cluster_->advance_clock(3s);
   damage_record(kSystemRecord);
   ASSERT_OK(get_node(1).write_file("/other", "changed"));
+  // This takes the lock from node 0, whose scrub would restore the table from its cache.
+  ASSERT_OK(get_node(1).run_task(get_filesystem(1).get_damage_monitor().end_repairs({})));
+  for (int round = 0; round < 2; ++round) {
+    run_scrub();
+    EXPECT_EQ(get_filesystem(0).get_damage_monitor().get_entries().size(), 1);
+  }
   ASSERT_OK(cluster_->stop_all_nodes());
   ASSERT_EQ(read_record(kSystemRecord).type, MetadataType::kSystemRecord);
   EXPECT_EQ(get_error_code(get_node(0).start()), kErrorCorrupt);

@@ -159,8 +159,8 @@ Task<Result<>> Scrubber::prepare_first_pass() {
   }
   CO_TRY(co_await volume_.log.checkpoint());
   CO_TRY(co_await hooks_.repair_superblock());
-  CO_TRY(co_await system_files_.scrub_files());
-  co_return co_await monitor_.recheck_all_entries();
+  CO_TRY(co_await monitor_.recheck_all_entries());
+  co_return co_await system_files_.scrub_files();
 }
 
 Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {

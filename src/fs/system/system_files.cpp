@@ -33,7 +33,14 @@ Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
   };
   stored.record = record && (*sector)->get_content().type != MetadataType::kUnwritten
                       ? *record
-                      : make_replacement_record(volume_.superblock, /*is_damaged=*/!record);
+                      : make_replacement_record(volume_, /*is_damaged=*/!record);
+  // The loss of the snapshot table prevents mounts, so it stays listed. A node reads the other
+  // files before it can store a report.
+  if (file == SystemFile::kDamageList &&
+      (!record ||
+       stored.record.at(static_cast<size_t>(SystemFile::kSnapshotTable)) == kLostPointer)) {
+    report_lost_pointers(volume_);
+  }
   if (record) {
     stored.sector = *sector;
     stored.content = CO_TRY(co_await read_content(file));

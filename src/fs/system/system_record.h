@@ -8,8 +8,10 @@ namespace rollfs {
 
 // Returns the pointers that stand for those of a record with the type kUnwritten, or of a damaged
 // one if `is_damaged`.
-SystemRecord make_replacement_record(const Superblock& superblock, bool is_damaged);
-// Writes that record, with an empty quota table. Requires the kSystemFiles lock in EX.
+SystemRecord make_replacement_record(const Volume& volume, bool is_damaged);
+// Adds an entry to the damage list.
+void report_lost_pointers(const Volume& volume);
+// Writes the replacement, with an empty quota table. Requires the kSystemFiles lock in EX.
 Task<Result<SectorPtr>> replace_system_record(const Volume& volume, bool is_damaged);
 
 }  // namespace rollfs
