@@ -16,7 +16,7 @@ unchanged inode fails for a `cp -al` into a new directory that is renamed during
 The random test found three mistakes in the first version. An erased directory inode gives `ESTALE`, like a freed one, so its files were named twice. A repair
 that failed for a damaged `lost+found` kept the scrub from checking the root again, and so from recreating it. Two links in one stale bucket both passed for one missing name.
 
-**Cost.** Each repair of a directory lists all directories under their locks, and holds 16 bytes per inode (counted, not measured on a large volume). Ordinary calls are unchanged.
+**Cost.** Each repair of a directory lists all directories under their locks, and holds 24 bytes per inode (counted, not measured on a large volume). Ordinary calls are unchanged.
 
 **Test.** `tests/scenarios/regressions/damage/online_repair_loses_once_linked_file.py`,
 `OnlineRepairTest`, `ConcurrentRepairTest` and `RandomRepairTest`, which passed 2,000 seeds of three rounds of damage.

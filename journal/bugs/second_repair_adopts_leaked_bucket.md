@@ -7,11 +7,11 @@
 **Cause.** The repair took every bucket that named the directory.
 
 **Fix.** Unindexed buckets count only for the key ranges that the index has lost, and an entry only if [the count of names](online_repair_loses_once_linked_file.md) shows that its inode lacks that name.
-The repair also erases the indexed buckets that it drops. The filter alone failed 8 of 2,000 seeds, mostly because a link count that an earlier repair had raised made a stale entry look current.
+[Without snapshots](online_repair_breaks_intact_snapshot.md), the repair also erases the indexed buckets that it drops. The filter alone failed 8 of 2,000 seeds, mostly because a link count that an earlier repair had raised made a stale entry look current.
 
-One case remains, in 4 of 2,000 seeds. The bucket and the index are lost together, so the repair cannot erase the bucket. It becomes readable again, the index is lost again, and every
+One case remains, in 4 of 2,000 seeds. The bucket and the index are lost together, or there is a snapshot, so the repair cannot erase the bucket. It becomes readable again, the index is lost again, and every
 entry is of a file that lacks a name or has too high a link count. A name that the damage had taken then returns, within the link count. `RandomRepairTest` permits that.
 
-**Cost.** One write per dropped bucket. A snapshot that shares a temporarily unreadable bucket loses it for good.
+**Cost.** One write per dropped bucket.
 
 **Test.** `tests/scenarios/regressions/damage/second_repair_adopts_leaked_bucket.py`, `OnlineRepairTest.LostIndexBringsBackNoNameOfADroppedBucket` and `RandomRepairTest`.

@@ -100,6 +100,9 @@ TEST_P(ConcurrentRepairTest, AddsNoNameForFilesThatMoveMeanwhile) {
     paths.push_back(fmt::format("/{0}/{0}", index));
     ASSERT_OK(index % 2 == 0 ? get_node(0).create_directory(paths.back())
                              : get_node(0).write_file(paths.back(), ""));
+    if (index % 4 == 1) {
+      ASSERT_OK(get_node(0).link_file(paths.back(), paths.back() + ".link"));
+    }
   }
   remount_all_nodes();
   flip_bit(get_bucket_offset(damaged) + kEnvelopeSize);

@@ -108,6 +108,9 @@ class DirectoryRebuilder {
 
   // If it became readable again, a later loss of the index could bring its names back.
   Task<Result<>> erase_bucket(RecordNumber number) {
+    if (!volume_.snapshots.epochs.empty()) {
+      co_return {};  // They can need the record, and reach its copies only through it.
+    }
     const Result<Metadata> record = co_await read_home_record(volume_, number);
     if (!record) {
       CO_TRY(require_damage(record.error()));
@@ -149,17 +152,28 @@ class DirectoryRebuilder {
     });
   }
 
-  // For an inode that the scan has not seen. The entry of a damaged one is the only way to it.
+  // For an entry that the count does not confirm. This node can have changed the directory since
+  // the scan, through a cached index. The entry of a damaged inode is the only way to that.
   Task<Result<bool>> is_current_entry(const BucketEntry& entry) {
-    const Result<Metadata> record = co_await read_home_record(volume_, entry.inode.number);
-    if (!record) {
-      CO_TRY(require_damage(record.error()));
+    const InodeId id = entry.inode;
+    const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
+    if (!fields && fields.error().code == ESTALE) {
+      const Result<Metadata> record = co_await read_home_record(volume_, id.number);
+      if (!record) {
+        CO_TRY(require_damage(record.error()));
+      }
+      co_return !record;
+    }
+    if (!fields) {
+      CO_TRY(require_damage(fields.error()));
       co_return true;
     }
-    const Result<InodeRecord> inode = decode_inode(*record, volume_.superblock);
-    co_return inode
-        ? inode->fields.generation == entry.inode.generation && inode->fields.link_count > 0
-        : record->type == MetadataType::kInode;
+    if (fields->link_count == 0 || !counter_.is_scanned(id)) {
+      co_return fields->link_count > 0;
+    }
+    const bool is_elsewhere = fields->link_count == 1 && !fields->has_removed_link &&
+                              get_parent_number(*fields) != id_.number;
+    co_return !is_elsewhere && counter_.has_changed_links(id, *fields);
   }
 
   // Returns the number of the removed entries.
@@ -167,11 +181,12 @@ class DirectoryRebuilder {
     size_t stale_count = 0;
     std::map<InodeId, uint32_t> name_counts;
     for (BucketEntry& entry : std::exchange(bucket.entries, {})) {
-      const bool is_current =
-          counter_.is_scanned(entry.inode)
-              ? ++name_counts[entry.inode] <=
-                    counter_.count_missing_names(entry.inode, requires_certainty)
-              : CO_TRY(co_await is_current_entry(entry));
+      bool is_current = counter_.is_scanned(entry.inode) &&
+                        ++name_counts[entry.inode] <=
+                            counter_.count_missing_names(entry.inode, requires_certainty);
+      if (!is_current) {
+        is_current = CO_TRY(co_await is_current_entry(entry));
+      }
       if (is_current && is_in_lost_range(entry)) {
         bucket.entries.push_back(std::move(entry));
         continue;

@@ -1,5 +1,6 @@
 #include "fs/damage/name_counter.h"
 
+#include "base/hash.h"
 #include "fs/damage/home_reader.h"
 #include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
@@ -11,9 +12,14 @@ constexpr size_t kDirectoryBatchSize = 256;
 constexpr size_t kMaxConcurrentDirectoryCount = 32;
 constexpr size_t kEntryBatchSize = 4096;
 
+uint32_t hash_change_time(const InodeFields& fields) {
+  return mix_bits(mix_bits(fields.change_time.seconds) + fields.change_time.nanoseconds) >> 33U;
+}
+
 }  // namespace
 
 Task<Result<>> NameCounter::scan_records(const bool& is_cancelled) {
+  CO_TRY(co_await services_.quotas.collect_changes());
   add_directory(kRootInode);
   HomeRecordScanner scanner(services_.volume);
   for (RecordNumber first = 0; first < get_record_end(superblock_);) {
@@ -34,7 +40,8 @@ Task<Result<>> NameCounter::scan_records(const bool& is_cancelled) {
 void NameCounter::add_record(RecordNumber number, const Metadata& record) {
   if (record.type == MetadataType::kDirectoryBucket) {
     const Result<BucketRecord> bucket = decode_bucket(record, superblock_);
-    if (bucket && (bucket->block != 0 || !bucket->inline_entries.empty())) {
+    if (bucket && (bucket->block != 0 || !bucket->inline_entries.empty() ||
+                   bucket->directory == rebuilt_directory_.number)) {
       buckets_.emplace_back(bucket->directory, number);
     }
   }
@@ -46,13 +53,13 @@ void NameCounter::add_record(RecordNumber number, const Metadata& record) {
     return;
   }
   const InodeFields& fields = inode->fields;
-  const RecordNumber parent = get_parent_number(fields);
   std::vector<ScannedInode>& group = inodes_[superblock_.get_group_of(UnitKind::kRecord, number)];
   group.resize(number % superblock_.records_per_group);
-  group.push_back({.generation = fields.generation, .link_count = fields.link_count});
-  if (fields.link_count == 1 && !fields.has_removed_link && parent != 0) {
-    group.back().is_child = parent == rebuilt_directory_.number;
-  }
+  group.push_back({.generation = fields.generation,
+                   .link_count = fields.link_count,
+                   .change_hash = hash_change_time(fields),
+                   .has_removed_link = fields.has_removed_link ? 1U : 0U,
+                   .parent = get_parent_number(fields)});
   if (S_ISDIR(fields.mode)) {
     add_directory({number, fields.generation});
   }
@@ -159,9 +166,19 @@ uint32_t NameCounter::get_name_count(InodeId id) const {
 
 uint32_t NameCounter::count_missing_names(InodeId id, bool requires_certainty) const {
   const ScannedInode& inode = *find_inode(id);
-  return inode.is_child.value_or(!requires_certainty)
+  const bool is_certain = inode.link_count == 1 && inode.has_removed_link == 0 && inode.parent != 0;
+  return (is_certain ? inode.parent == rebuilt_directory_.number : !requires_certainty)
              ? inode.link_count - std::min(inode.name_count, inode.link_count)
              : 0;
+}
+
+bool NameCounter::has_changed(InodeId id, const InodeFields& fields) const {
+  return find_inode(id)->change_hash != hash_change_time(fields);
+}
+
+bool NameCounter::has_changed_links(InodeId id, const InodeFields& fields) const {
+  const ScannedInode& inode = *find_inode(id);
+  return inode.link_count != fields.link_count || inode.parent != get_parent_number(fields);
 }
 
 std::set<InodeId> NameCounter::list_candidates() const {

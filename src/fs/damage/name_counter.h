@@ -18,7 +18,7 @@ class NameCounter {
   NameCounter(const NamespaceServices& services, InodeId rebuilt_directory)
       : services_(services), rebuilt_directory_(rebuilt_directory) {}
 
-  // Reads all records from their home, without locks.
+  // Has all nodes write their changes home, and reads all records from there without locks.
   Task<Result<>> scan_records(const bool& is_cancelled);
   // Lists each directory that the scan or an entry has shown since the last call. All buckets that
   // name a damaged directory count as its own, since its repair can keep them.
@@ -33,9 +33,14 @@ class NameCounter {
   // Returns how many of the names that the scanned inode `id` lacks can have been in the rebuilt
   // directory, or with `requires_certainty` must have been there.
   [[nodiscard]] uint32_t count_missing_names(InodeId id, bool requires_certainty) const;
+  // These two compare the present `fields` of the scanned inode `id` with those of the scan. The
+  // second is true after most changes of its names, and after no other change.
+  [[nodiscard]] bool has_changed(InodeId id, const InodeFields& fields) const;
+  [[nodiscard]] bool has_changed_links(InodeId id, const InodeFields& fields) const;
   // Returns the inodes with fewer names than links, and the suspects.
   [[nodiscard]] std::set<InodeId> list_candidates() const;
-  // Returns the scanned buckets with entries that name `directory`, whether indexed or not.
+  // Returns the scanned buckets that name `directory`, whether indexed or not. Omits the empty
+  // ones, except in the rebuilt directory.
   [[nodiscard]] std::vector<RecordNumber> list_buckets(RecordNumber directory) const;
   [[nodiscard]] bool is_counted_directory(InodeId id) const { return directories_.contains(id); }
   [[nodiscard]] const std::map<RecordNumber, InodeId>& get_damaged_directories() const {
@@ -46,9 +51,10 @@ class NameCounter {
   struct ScannedInode {
     uint32_t generation = 0;
     uint32_t name_count = 0;
-    uint32_t link_count = 0;  // 0 if the record holds no linked inode.
-    // Whether its only name is in the rebuilt directory. Empty if the inode does not tell.
-    std::optional<bool> is_child;
+    uint32_t link_count = 0;        // 0 if the record holds no linked inode.
+    uint32_t change_hash : 31 = 0;  // Of the change time.
+    uint32_t has_removed_link : 1 = 0;
+    RecordNumber parent = 0;
   };
 
   using Entries = std::vector<std::pair<InodeId, bool>>;  // The arguments of add_entry().

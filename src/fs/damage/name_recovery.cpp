@@ -171,7 +171,11 @@ class NameRecovery {
     const InodeFields& fields = (*inode)->get_fields();
     const bool has_name = is_listed || get_parent_number(fields) != parent;
     const bool is_suspect = counter_.is_suspect(id);
-    if ((has_name && fields.link_count == 1) ||
+    // The count misses a name that moves to a directory which it has passed.
+    const bool may_have_all_names =
+        !is_suspect && counter_.is_scanned(id) && counter_.has_changed(id, fields) &&
+        (has_name || (fields.has_removed_link && counter_.get_name_count(id) > 0));
+    if ((has_name && fields.link_count == 1) || may_have_all_names ||
         (!is_suspect && counter_.get_name_count(id) >= fields.link_count)) {
       co_return std::nullopt;
     }
