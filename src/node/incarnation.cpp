@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "fs/snapshot/snapshot_service.h"
 #include "fs/space/reference_claims.h"
 #include "fs/volume.h"
 #include "membership/quarantine/redirecting_device.h"
@@ -145,6 +146,9 @@ Task<Result<>> Incarnation::protect_reused_log() {
 }
 
 Task<Result<>> Incarnation::start_filesystem() {
+  if (is_snapshot()) {
+    filesystem_->get_snapshots().tolerate_lost_table();
+  }
   CO_TRY(co_await filesystem_->start());
   if (!dependencies_.options.mount.is_snapshot) {  // Its writes would fill the memory.
     conversion_.emplace(FormatConversion::Dependencies{dependencies_.environment.loop,

@@ -58,8 +58,12 @@ SnapshotService::SnapshotService(Dependencies dependencies)
       tasks_(get_loop()) {}
 
 Task<Result<>> SnapshotService::enter_current_epoch() {
-  SnapshotSet snapshots = CO_TRY(co_await store_.read_initial_set());
-  dependencies_.services.space.set_snapshots(std::move(snapshots));
+  Result<SnapshotSet> snapshots = co_await store_.read_initial_set();
+  if (!snapshots && snapshots.error().code == kErrorCorrupt && tolerates_lost_table_) {
+    log_error("{}", snapshots.error().to_string());
+    co_return {};
+  }
+  dependencies_.services.space.set_snapshots(CO_TRY(std::move(snapshots)));
   co_return {};
 }
 

@@ -25,6 +25,8 @@ class SnapshotService {
 
   explicit SnapshotService(Dependencies dependencies);
 
+  // For a mount whose changes never reach the disk: lets it start without the snapshot table.
+  void tolerate_lost_table() { tolerates_lost_table_ = true; }
   // Precedes the first change of a daemon.
   Task<Result<>> enter_current_epoch();
   void start();
@@ -73,6 +75,7 @@ class SnapshotService {
   Volume& volume_;
   SnapshotStore& store_;
   bool is_running_ = false;
+  bool tolerates_lost_table_ = false;
   bool is_maintenance_enabled_ = true;
   SnapshotParticipant participant_;
   SnapshotExchange exchange_;
