@@ -6,7 +6,7 @@
 
 **Cause:** It took the process from `rollfs status`, and treated no answer as no daemon.
 
-**Fix:** It waits for the supervisor, which it finds by the abort file of the connection. If there is none and the daemon does not answer, it exits with 32.
+**Fix:** It waits for the supervisor, which it finds by the abort file of the connection. If there is none and the daemon does not answer, it exits with 32. The first version still failed once in 6 runs, probably because a resumed daemon answers `serving` before it notices the unmount, so that answer must now come twice.
 
 **Cost:** One scan of the descriptors in /proc.
 

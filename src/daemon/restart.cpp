@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "daemon/daemon.h"
+#include "fuse/caller/thread_status.h"
 #include "node/control/control_socket.h"
 
 namespace rollfs {
@@ -18,6 +19,23 @@ constexpr SnapshotSection kStartPathSection{"daemon.start_path"};
 bool may_hold_descriptors(const std::filesystem::path& mountpoint) {
   const Result<FileDescriptor> connection = connect_to_control_listener(mountpoint);
   return connection || connection.error().code != ECONNREFUSED;
+}
+
+// False if the kernel's stacks show that no thread of the process waits within FUSE.
+bool may_wait_for_request(pid_t process_id) {
+  std::error_code error;
+  std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", process_id), error);
+  for (; !error && threads != std::filesystem::directory_iterator(); threads.increment(error)) {
+    const auto thread_id = static_cast<uint32_t>(std::stoul(threads->path().filename()));
+    char state = 0;
+    find_status_field(read_thread_status(thread_id), "State") >> state;
+    if (const std::string stack = read_thread_file(thread_id, "stack");
+        state != 'Z' &&
+        (stack.find("+0x") == std::string::npos || stack.find("fuse") != std::string::npos)) {
+      return true;
+    }
+  }
+  return static_cast<bool>(error);
 }
 
 }  // namespace
@@ -109,14 +127,14 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
 }
 
 // A crashed daemon keeps its sockets and its claim of the disk while a thread that shares them
-// is blocked. That waits for a call, which waits for a rejoin, which may need those.
+// is blocked. That can wait for a call, which waits for a rejoin, which may need those.
 Task<> Daemon::wait_for_crashed_daemons() {
   const TimePoint deadline = loop_.get_time() + kExitTimeout;
   bool is_overdue = false;
   for (const pid_t process_id : crashed_process_ids_) {
     while (::kill(process_id, 0) == 0) {
       if (loop_.get_time() >= deadline && node_->find_incarnation() == nullptr &&
-          may_hold_descriptors(context_.mountpoint)) {
+          may_hold_descriptors(context_.mountpoint) && may_wait_for_request(process_id)) {
         if (!std::exchange(is_overdue, true)) {
           log_warning("failing the waiting calls, which block the exit of process {}", process_id);
         }

@@ -59,7 +59,7 @@ std::string format_quota_listing(const Json& quotas, bool is_exact) {
                   (quota.at("is_being_assigned") ? " (still being counted)" : ""));
   }
   return format_table(rows) +
-         (is_exact ? "" : "a node has not answered, so its latest changes are missing\n");
+         (is_exact ? "" : "some usage is missing: a node has not answered, or no inode is free\n");
 }
 
 std::string format_quota_check(const Json& result, bool has_repaired) {

@@ -287,9 +287,8 @@ TEST_F(DaemonCrashTest, FreesAFileWhoseCountsTheCrashHasLeftTooHigh) {
   EXPECT_TRUE(wait_until_no_orphan_is_left());
 }
 
-// The thread waits for a write-back that the truncation withholds, and keeps the port that the
-// rejoin needs. SIGKILL ends that wait on Linux 7.3, so the test also stops the exit of one thread
-// until the truncation has returned.
+// One thread waits for a write-back that the truncation withholds, and has no port. The test stops
+// the exit of another, which keeps the port that the rejoin needs, but waits for no call.
 TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
   if (!can_map_shared() || !is_kernel_at_least("6.16")) {
     GTEST_SKIP() << "an invalidation waits for a withheld write-back only since Linux 6.16";
@@ -312,14 +311,14 @@ TEST_F(DaemonCrashTest, ReplacesADaemonWithAThreadThatIsBlockedInTheKernel) {
 
   auto restart = std::async(std::launch::async, [&] { return apply_node_action(1, "crash"); });
 
-  EXPECT_EQ(truncation.get(), EIO);
   ASSERT_SYSCALL(::waitpid(thread_id, nullptr, __WALL));
+  EXPECT_EQ(truncation.wait_for(13s), std::future_status::timeout);
   ASSERT_SYSCALL(::ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr));
   EXPECT_TRUE(restart.get());
   ASSERT_TRUE(wait_for_members(1, kNodeCount));
-  EXPECT_THAT(read_file(get_directory() / "logs/node-1.log"), HasSubstr("block the exit"));
+  EXPECT_EQ(truncation.get(), 0);
   EXPECT_EQ(mapping.synchronize(), EIO);
-  EXPECT_THAT(read_file(get_path(1, "file")), testing::AnyOf("old", "ol"));
+  EXPECT_THAT(read_file(get_path(1, "file")), "ol");
 }
 
 TEST_F(DaemonCrashTest, RestartsAMountThatBeganUnderThePreviousRelease) {

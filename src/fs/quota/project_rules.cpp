@@ -22,7 +22,7 @@ Task<Result<>> schedule_walk(QuotaManager& quotas, InodeId directory, bool is_wi
 
 Task<Result<ProjectChange>> choose_project(QuotaManager& quotas, const Inode& inode,
                                            std::optional<uint32_t> source_project,
-                                           uint32_t target_project) {
+                                           uint32_t target_project, const Inode* exchanged) {
   CO_TRY(co_await quotas.load_limits());
   const InodeFields& fields = inode.get_fields();
   const uint32_t project = fields.project_id;
@@ -35,7 +35,12 @@ Task<Result<ProjectChange>> choose_project(QuotaManager& quotas, const Inode& in
   }
   const bool is_only_name = !inode.is_directory() && fields.link_count == (source_project ? 1 : 0);
   const bool stays_in_tree = source_project == target_project || project == target_project;
-  if (!is_only_name && !assigned_project) {
+  // The walk of a deleted quota has not reached the files whose remaining names are elsewhere.
+  const bool is_project_deleted =
+      !inode.is_directory() && project != 0 && !assigned_project &&
+      !quotas.get_ledger().get_limits().contains({QuotaType::kProject, project}) &&
+      !(quotas.get_assignment() && quotas.get_assignment()->involves_project(project));
+  if (!is_only_name && !assigned_project && !is_project_deleted) {
     co_return stays_in_tree ? Result<ProjectChange>(ProjectChange{project}) : make_error(EXDEV);
   }
   if (inode.is_directory()) {
@@ -44,11 +49,20 @@ Task<Result<ProjectChange>> choose_project(QuotaManager& quotas, const Inode& in
     }
     co_return ProjectChange{project};
   }
-  ProjectChange change{is_only_name ? target_project : assigned_project.value_or(project)};
+  ProjectChange change{is_only_name || is_project_deleted ? target_project
+                                                          : assigned_project.value_or(project)};
   if (!stays_in_tree) {
+    QuotaAmount amount = inode.get_charged_amount();
+    if (exchanged != nullptr && !exchanged->is_directory() &&
+        exchanged->get_fields().link_count == 1 &&
+        exchanged->get_fields().project_id == change.project_id) {
+      for (const auto component : kQuotaComponents) {
+        amount.*component -=
+            std::min(amount.*component, exchanged->get_charged_amount().*component);
+      }
+    }
     change.reservation = CO_TRY(co_await quotas.reserve_transfer(
-        get_quota_owners(fields), {fields.user_id, fields.group_id, change.project_id},
-        inode.get_charged_amount()));
+        get_quota_owners(fields), {fields.user_id, fields.group_id, change.project_id}, amount));
   }
   co_return change;
 }
@@ -57,12 +71,13 @@ Task<Result<ProjectChange>> choose_project(QuotaManager& quotas, const Inode& in
 
 Task<Result<ProjectChange>> prepare_project_change(QuotaManager& quotas, const Inode& inode,
                                                    std::optional<uint32_t> source_project,
-                                                   uint32_t target_project) {
+                                                   uint32_t target_project,
+                                                   const Inode* exchanged) {
   const InodeFields& fields = inode.get_fields();
   if (inode.is_directory() ? fields.is_project_root : fields.project_id == target_project) {
     return ProjectChange{fields.project_id};
   }
-  return choose_project(quotas, inode, source_project, target_project);
+  return choose_project(quotas, inode, source_project, target_project, exchanged);
 }
 
 void apply_project_change(Inode& inode, ProjectChange change) {

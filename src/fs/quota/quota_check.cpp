@@ -41,8 +41,11 @@ Task<Result<CheckedAccounts>> compare_accounts(const Volume& volume, QuotaManage
     accounts[key] = {.counted = account.used,
                      .is_busy = account.change_count != earlier[key].change_count};
   }
+  // The usage of an account that the table cannot store stays in the slot tables.
+  const bool is_complete = CO_TRY(co_await quotas.can_store_all_accounts());
   for (const auto& [key, amount] : usage) {
     accounts[key].scanned = amount;
+    accounts[key].is_busy |= !is_complete && !later.contains(key);
   }
   co_return accounts;
 }

@@ -18,6 +18,11 @@ bool QuotaReservation::try_add_owner(QuotaKey key) {
   return is_reserved;
 }
 
+void QuotaReservation::add_owner(QuotaKey key) {
+  ledger_->get_account(key).reserved += amount_;
+  owners_.add_key(key);
+}
+
 void QuotaReservation::release_part(QuotaAmount amount) {
   if (ledger_ != nullptr) {
     ledger_->add_usage(owners_, {}, -amount);
@@ -161,6 +166,17 @@ void QuotaLedger::merge_account(QuotaKey key, QuotaAccount& stored) {
   account.requests_merge = false;
 }
 
+// The identifier of a new project is chosen from the accounts of the table.
+bool QuotaLedger::try_take_account(QuotaKey key, const QuotaAccount& stored) {
+  if (key.type == QuotaType::kProject || limits_.contains(key) || !stored.granted.is_zero()) {
+    return false;
+  }
+  QuotaOwners owners;
+  owners.add_key(key);
+  add_usage(owners, stored.used, {});
+  return true;
+}
+
 QuotaAmount QuotaLedger::get_unmerged_usage(QuotaKey key) const {
   const auto found = accounts_.find(key);
   return found == accounts_.end() ? QuotaAmount{} : found->second.get_unmerged();
@@ -192,6 +208,16 @@ std::vector<QuotaKey> QuotaLedger::list_accounts() const {
   std::vector<QuotaKey> keys;
   for (const auto& [key, account] : accounts_) {
     if (account.has_changed || !account.share.grant.is_zero()) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+std::vector<QuotaKey> QuotaLedger::list_unlocked_accounts() const {
+  std::vector<QuotaKey> keys;
+  for (const auto& [key, account] : accounts_) {
+    if (account.has_limit && !account.holds_lock && !account.get_unmerged().is_zero()) {
       keys.push_back(key);
     }
   }

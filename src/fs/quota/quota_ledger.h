@@ -26,6 +26,8 @@ class QuotaReservation {
 
   // Returns false if the grant of `key` does not suffice.
   [[nodiscard]] bool try_add_owner(QuotaKey key);
+  // The same whatever the limit, for an amount that the caller frees before it next suspends.
+  void add_owner(QuotaKey key);
   void release_part(QuotaAmount amount);
 
  private:
@@ -50,6 +52,9 @@ class QuotaLedger {
   void add_demand(QuotaKey key, QuotaAmount amount) { get_account(key).demand += amount; }
   // Moves the usage of this node to `stored`, and replaces its grant.
   void merge_account(QuotaKey key, QuotaAccount& stored);
+  // Takes over the usage of an account that the caller erases from the quota table in this step.
+  // Returns false if the table must keep the account.
+  bool try_take_account(QuotaKey key, const QuotaAccount& stored);
 
   [[nodiscard]] const std::map<QuotaKey, QuotaLimit>& get_limits() const { return limits_; }
   // Returns the usage of this node that the quota table lacks.
@@ -61,6 +66,8 @@ class QuotaLedger {
   // True if a merge would change the account.
   [[nodiscard]] bool needs_merge(QuotaKey key) const;
   [[nodiscard]] std::vector<QuotaKey> list_accounts() const;
+  // Returns the limited accounts with unmerged usage that no recall would reach.
+  [[nodiscard]] std::vector<QuotaKey> list_unlocked_accounts() const;
 
   // What the owner must do in the background.
   struct Work {

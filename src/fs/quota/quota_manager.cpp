@@ -15,9 +15,13 @@ constexpr uint64_t kFirstAccountLock = uint64_t{1} << 40U;
 constexpr Duration kMinMergePeriod = 1s;
 constexpr Duration kMergePeriodPerMember = 40ms;
 constexpr Duration kAdoptionTimeout = 20s;
-constexpr Duration kReclaimTimeout = 2s;
+constexpr Duration kGrantTimeout = 2s;
+// The second collection reaches the nodes that were still answering that of another node.
+constexpr int kOrphanCollectionCount = 2;
+// After this many waits, a call keeps its reservations, so that recalls cannot starve it.
+constexpr int kMaxUnreservedWaitCount = 8;
 constexpr Duration kRetryInterval = 100ms;
-constexpr Duration kReclaimPollInterval = 5ms;
+constexpr Duration kGrantPollInterval = 5ms;
 
 LockName make_quota_lock_name(QuotaLock lock) {
   return make_lock_name(LockType::kQuota, static_cast<uint64_t>(lock));
@@ -95,6 +99,7 @@ Task<> QuotaManager::stop() {
   limits_guard_ = {};
   usage_collection_.release_guard();
   change_collection_.release_guard();
+  orphan_collection_.release_guard();
 }
 
 void QuotaManager::handle_conflict(LockName name, LockMode requested_mode) {
@@ -148,6 +153,14 @@ Task<Result<QuotaReservation>> QuotaManager::reserve(const QuotaCharge& charge) 
   return wait_and_reserve(charge);
 }
 
+QuotaReservation QuotaManager::reserve_replacement(const QuotaCharge& charge) {
+  QuotaReservation reservation(ledger_, charge.amount);
+  for (const QuotaKey key : charge.owners) {
+    reservation.add_owner(key);
+  }
+  return reservation;
+}
+
 Task<Result<QuotaReservation>> QuotaManager::reserve_transfer(const QuotaOwners& old_owners,
                                                               const QuotaOwners& new_owners,
                                                               QuotaAmount amount) {
@@ -161,14 +174,23 @@ Task<Result<QuotaReservation>> QuotaManager::reserve_transfer(const QuotaOwners&
   return reserve(charge);
 }
 
-// One account at a time, and without keeping its lock, so that two calls cannot deadlock.
+// One account at a time, and without keeping its lock, so that two calls cannot deadlock. Other
+// calls would take a reservation for usage, so none is kept during a wait that can end in a
+// refusal.
 Task<Result<QuotaReservation>> QuotaManager::wait_and_reserve(QuotaCharge charge) {
   QuotaReservation reservation(ledger_, charge.amount);
-  for (const QuotaKey key : charge.owners) {
+  std::vector<QuotaKey> missing_keys(charge.owners.begin(), charge.owners.end());
+  for (int wait_count = 0; !missing_keys.empty();) {
     CO_TRY(co_await load_limits());
+    const QuotaKey key = missing_keys.back();
     if (!reservation.try_add_owner(key)) {
+      if (++wait_count <= kMaxUnreservedWaitCount) {
+        reservation = QuotaReservation(ledger_, charge.amount);
+        missing_keys.assign(charge.owners.begin(), charge.owners.end());
+      }
       CO_TRY(co_await reserve_for_owner(reservation, key, charge.amount));
     }
+    std::erase(missing_keys, key);
   }
   co_return reservation;
 }
@@ -178,10 +200,13 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
   ledger_.add_demand(key, amount);
   const ScopeExit end_demand([&] { ledger_.add_demand(key, -amount); });
   std::optional<TimePoint> recall_time;  // The first recall can wait for a whole recovery.
+  std::optional<QuotaAmount> max_remainder;
+  int collection_count = 0;
   for (LockMode mode = LockMode::kProtectedRead;;) {
     LockGuard guard = CO_TRY(co_await lock_account(key, mode));
     const QuotaAccount stored = CO_TRY(co_await read_accounts({key})).at(key);
-    const bool is_available = ledger_.get_remainder(key, stored).covers(amount);
+    const QuotaAmount remainder = ledger_.get_remainder(key, stored);
+    const bool is_available = remainder.covers(amount);
     if (is_available) {
       count_probe("fs.quota_grant_awaited");
       CO_TRY(co_await merge_accounts({key}));
@@ -196,18 +221,32 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
       count_probe("fs.quota_recalled");
       continue;
     }
+    guard = {};
     // Every running node has returned its grant, so any other belongs to a failed one.
     const TimePoint now = volume_.get_loop().get_time();
     recall_time = recall_time.value_or(now);
     const Duration elapsed = now - *recall_time;
-    const bool awaits_adoption =
-        !ledger_.get_foreign_grants(key, stored).is_zero() && elapsed < kAdoptionTimeout;
-    if (!awaits_adoption && (!(is_available || is_reclaiming_()) || elapsed >= kReclaimTimeout)) {
-      co_return make_error(EDQUOT);
+    const bool awaits_failed_node =
+        elapsed < kAdoptionTimeout &&
+        (!ledger_.get_foreign_grants(key, stored).is_zero() ||
+         space_.get_grace_period().is_active(GraceKind::kClaimDelivery));
+    if (awaits_failed_node || (is_available && elapsed < kGrantTimeout)) {
+      const WaitLedger::Entry wait = add_remote_wait(volume_);
+      co_await sleep_for(volume_.get_loop(),
+                         awaits_failed_node ? kRetryInterval : kGrantPollInterval);
+      continue;
     }
-    guard = {};
-    const WaitLedger::Entry wait = add_remote_wait(volume_);
-    co_await sleep_for(volume_.get_loop(), awaits_adoption ? kRetryInterval : kReclaimPollInterval);
+    // A large orphan outlasts a collection.
+    const bool is_freeing = max_remainder && remainder.block_count > max_remainder->block_count &&
+                            amount.block_count > remainder.block_count &&
+                            elapsed < kAdoptionTimeout;
+    max_remainder = is_freeing ? remainder : max_remainder.value_or(remainder);
+    if (collection_count++ >= kOrphanCollectionCount && !is_freeing) {
+      const bool lacks_record = is_available && !CO_TRY(co_await can_store_all_accounts());
+      co_return make_error(lacks_record ? ENOSPC : EDQUOT);
+    }
+    count_probe("fs.quota_orphans_collected");
+    CO_TRY(co_await run_collection(orphan_collection_));
   }
 }
 
@@ -302,6 +341,9 @@ Task<Result<>> QuotaManager::change_limit(QuotaKey key, LimitsChange change_limi
     CO_TRY(co_await change_stored_limits(std::move(change_limits)));
   }
   CO_TRY(co_await load_limits());
+  if (ledger_.get_limits().contains(key)) {
+    CO_TRY(co_await merge_accounts({key}));  // Adds the account, even if no record is free.
+  }
   co_return is_merged ? Result<>() : co_await collect_usage();
 }
 
@@ -317,7 +359,7 @@ Task<Result<>> QuotaManager::correct_account(QuotaKey key, QuotaAmount differenc
 }
 
 QuotaManager::Collection* QuotaManager::find_collection(LockName name) {
-  for (Collection* collection : {&usage_collection_, &change_collection_}) {
+  for (Collection* collection : {&usage_collection_, &change_collection_, &orphan_collection_}) {
     if (name == make_quota_lock_name(collection->lock)) {
       return collection;
     }
@@ -326,15 +368,27 @@ QuotaManager::Collection* QuotaManager::find_collection(LockName name) {
 }
 
 Task<Result<>> QuotaManager::run_collection(Collection& collection) {
+  const uint64_t earlier_count = collection.started_count;
   const Mutex::Guard mutex_guard = co_await collection.mutex.lock();
+  if (collection.finished_count > earlier_count) {
+    co_return {};
+  }
+  ++collection.started_count;
   collection.release_guard();
   const LockGuard guard = CO_TRY(co_await lock_exclusively(collection.lock));
   // The next call must queue behind the requests with which the other nodes take the lock back.
   volume_.locks.release_when_idle(make_quota_lock_name(collection.lock));
-  co_return co_await answer_collection(collection);
+  CO_TRY(co_await answer_collection(collection));
+  collection.finished_count = collection.started_count;
+  co_return {};
 }
 
 Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
+  if (collection.lock == QuotaLock::kOrphans) {
+    co_await finish_orphans_();
+    co_await merge_until_successful(ledger_.list_unlocked_accounts());
+    co_return {};
+  }
   std::vector<QuotaKey> keys = ledger_.list_accounts();
   if (collection.lock == QuotaLock::kUsage) {
     std::erase_if(keys, [this](QuotaKey key) { return !ledger_.needs_merge(key); });
@@ -420,8 +474,13 @@ Task<> QuotaManager::run_merger() {
       while (!batch->keys.empty() && keys.size() < kMaxUpdatedAccountCount) {
         keys.push_back(batch->keys.extract(batch->keys.begin()).value());
       }
+      const auto try_evict = [this](QuotaKey new_key, QuotaKey key, const QuotaAccount& stored) {
+        return has_limits_ && ledger_.get_limits().contains(new_key) &&
+               ledger_.try_take_account(key, stored);
+      };
       result = co_await update_quota_accounts(
-          volume_, space_, std::move(keys), std::bind_front(&QuotaLedger::merge_account, &ledger_));
+          volume_, space_, std::move(keys), std::bind_front(&QuotaLedger::merge_account, &ledger_),
+          try_evict);
     }
     batch->result = result;
     merge_finished_.notify_all();
@@ -435,6 +494,7 @@ Task<> QuotaManager::run_maintenance() {
   }
   tasks_.spawn(keep_collection_lock(usage_collection_));
   tasks_.spawn(keep_collection_lock(change_collection_));
+  tasks_.spawn(keep_collection_lock(orphan_collection_));
   std::set<QuotaKey> fetched_keys;
   for (TimePoint period_end = loop.get_time();;) {
     const bool ends_period = loop.get_time() >= period_end;

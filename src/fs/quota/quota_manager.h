@@ -14,6 +14,7 @@ enum class QuotaLock : uint8_t {
   kRepair = 2,      // EX: the node corrects the accounts.
   kAssignment = 3,  // EX: the node moves a tree to another project.
   kChanges = 4,     // PR: the node may have changed inodes that are not at home.
+  kOrphans = 5,     // PR: the node may have unused orphans. Release 1.3.0 never takes it.
 };
 
 // Callers may hold any lock that precedes kQuota.
@@ -30,12 +31,14 @@ class QuotaManager : private LockHooks {
   Task<Result<QuotaReservation>> reserve(const QuotaCharge& charge);
   // Returns nothing if reserve() might have to wait or fail.
   std::optional<QuotaReservation> try_reserve(const QuotaCharge& charge);
+  // Never fails or waits. The caller frees `charge` before it next suspends.
+  QuotaReservation reserve_replacement(const QuotaCharge& charge);
   // Reserves `amount` for those of `new_owners` that `old_owners` lacks.
   Task<Result<QuotaReservation>> reserve_transfer(const QuotaOwners& old_owners,
                                                   const QuotaOwners& new_owners,
                                                   QuotaAmount amount);
-  // `check` returns true while this node frees orphans, for which a call waits before EDQUOT.
-  void set_reclaim_check(std::function<bool()> check) { is_reclaiming_ = std::move(check); }
+  // Every node runs `finish` before a call of any node fails with EDQUOT.
+  void set_orphan_finisher(std::function<Task<>()> finish) { finish_orphans_ = std::move(finish); }
 
   // Makes the ledger's limits and get_assignment() current, until the caller next suspends.
   Task<Result<>> load_limits();
@@ -54,6 +57,8 @@ class QuotaManager : private LockHooks {
   Task<Result<>> collect_usage() { return run_collection(usage_collection_); }
   // Also has them count the changes that have canceled each other, and write their inodes home.
   Task<Result<>> collect_changes() { return run_collection(change_collection_); }
+  // False if an account without a limit can be missing from the table, for lack of a free record.
+  Task<Result<bool>> can_store_all_accounts() { return can_add_quota_accounts(volume_, space_); }
   // Returns once no failed node's share awaits its adoption, or fails with ETIMEDOUT.
   Task<Result<>> wait_for_adoptions();
   // Takes no lock. The usage of other nodes lags, unless collect_usage() has preceded it.
@@ -77,6 +82,9 @@ class QuotaManager : private LockHooks {
     LockGuard guard;
     Mutex mutex;  // Keeps `guard` from being taken again while a local call waits for EX.
     WaitQueue guard_released;
+    // Local calls that wait for `mutex` together share one collection.
+    uint64_t started_count = 0;
+    uint64_t finished_count = 0;  // `started_count` at the end of the last successful one.
 
     void release_guard() {
       guard = {};
@@ -112,7 +120,7 @@ class QuotaManager : private LockHooks {
   SpaceManager& space_;
   SystemFiles& system_files_;
   QuotaLedger& ledger_;
-  std::function<bool()> is_reclaiming_;
+  std::function<Task<>()> finish_orphans_;
   bool is_started_ = false;
   bool is_stopped_ = false;
   WaitQueue started_;
@@ -122,6 +130,7 @@ class QuotaManager : private LockHooks {
   LockGuard limits_guard_;  // Keeps the lock from being evicted, until another node asks for it.
   Collection usage_collection_{QuotaLock::kUsage};
   Collection change_collection_{QuotaLock::kChanges};
+  Collection orphan_collection_{QuotaLock::kOrphans};
   std::set<QuotaKey> locking_keys_;
 
   std::shared_ptr<MergeBatch> next_batch_;

@@ -143,8 +143,18 @@ Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
 
 Task<bool> QuotaService::try_collect_usage() {
   paths_.clear();
+  EventLoop& loop = volume_.get_loop();
   co_return check_format() &&
-      co_await run_with_timeout(volume_.get_loop(), kCollectionTimeout, quotas_.collect_usage());
+      co_await run_with_timeout(loop, kCollectionTimeout, quotas_.collect_usage()) &&
+      (co_await quotas_.can_store_all_accounts()).value_or(false);
+}
+
+Task<> QuotaService::finish_orphans() {
+  return services_.orphans.finish_unused_orphans([this](const InodeFields& fields) {
+    return std::ranges::any_of(get_quota_owners(fields), [this](QuotaKey key) {
+      return quotas_.get_ledger().get_limits().contains(key);
+    });
+  });
 }
 
 Task<Result<>> QuotaService::load_path(InodeId directory) {

@@ -35,7 +35,7 @@ class QuotaService {
  public:
   explicit QuotaService(const NamespaceServices& services)
       : services_(services), volume_(services.volume), quotas_(services.quotas) {
-    quotas_.set_reclaim_check(std::bind_front(&OrphanReclaimer::is_freeing, &services.orphans));
+    quotas_.set_orphan_finisher(std::bind_front(&QuotaService::finish_orphans, this));
   }
 
   void start() { assigner_.start(); }
@@ -45,7 +45,8 @@ class QuotaService {
   Task<Result<>> set_limit(QuotaTarget target, LimitChange change);
   Task<Result<>> delete_limit(QuotaTarget target);
 
-  // Has all nodes merge their usage. Returns false if one does not answer in time.
+  // Has all nodes merge their usage. Returns false if one does not answer in time or cannot do
+  // that.
   Task<bool> try_collect_usage();
   // For a directory, reports the project that contains it.
   Task<Result<QuotaReport>> read_report(QuotaTarget target);
@@ -59,6 +60,7 @@ class QuotaService {
   Task<Result<SpaceUsage>> get_space_usage(InodeId id);
 
  private:
+  Task<> finish_orphans();
   struct CachedPath {
     std::string path;  // Empty if the directory has been removed.
     TimePoint expiry;

@@ -11,6 +11,8 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxConcurrentReadCount = 32;
+// An upper bound of the free records that the SpaceManager of one node keeps.
+constexpr uint64_t kMaxPooledRecordCount = 512;
 
 // The nodes that one call has read.
 class LoadedTable {
@@ -138,11 +140,15 @@ Task<Result<RecordClaim>> claim_node_record(SpaceManager& space) {
   co_return std::move(claims.front());
 }
 
+// Does nothing if the account needs a record, unless `may_claim_record`.
 Task<Result<>> add_missing_account(const Volume& volume, SpaceManager& space, LoadedTable& table,
-                                   QuotaKey key) {
+                                   QuotaKey key, bool may_claim_record) {
   auto& [number, node] = table.find_node(key);
   if (node.content.accounts.contains(key) || node.content.accounts.size() < QuotaNode::kCapacity) {
     node.content.accounts.try_emplace(key);
+    co_return {};
+  }
+  if (!may_claim_record) {
     co_return {};
   }
   RecordClaim claim = CO_TRY(co_await claim_node_record(space));
@@ -158,7 +164,30 @@ Task<Result<>> add_missing_account(const Volume& volume, SpaceManager& space, Lo
   co_return {};
 }
 
+void evict_for_account(QuotaAccounts& accounts, QuotaKey new_key, const AccountEvictor& try_evict) {
+  const auto evicted = std::ranges::find_if(
+      accounts, [&](const auto& item) { return try_evict(new_key, item.first, item.second); });
+  if (evicted != accounts.end()) {
+    count_probe("fs.quota_account_evicted");
+    accounts.erase(evicted);
+    accounts.try_emplace(new_key);
+  }
+}
+
 }  // namespace
+
+Task<Result<bool>> can_add_quota_accounts(const Volume& volume, SpaceManager& space) {
+  // No node can take the records in the pool of another.
+  const uint64_t free_count = CO_TRY(co_await space.get_usage()).free_inodes;
+  if (free_count > (volume.view->members.size() - 1) * kMaxPooledRecordCount) {
+    co_return true;
+  }
+  LoadedTable table(volume);
+  CO_TRY(co_await table.load_nodes(std::nullopt));
+  co_return std::ranges::none_of(table.get_nodes(), [](const auto& item) {
+    return item.second.content.accounts.size() >= QuotaNode::kCapacity;
+  });
+}
 
 Task<Result<QuotaAccounts>> read_quota_accounts(const Volume& volume, std::vector<QuotaKey> keys) {
   LoadedTable table(volume);
@@ -185,7 +214,8 @@ Task<Result<QuotaAccounts>> read_all_quota_accounts(const Volume& volume) {
 
 Task<Result<>> update_quota_accounts(Volume& volume, SpaceManager& space,
                                      std::vector<QuotaKey> keys,
-                                     std::function<void(QuotaKey, QuotaAccount&)> update_account) {
+                                     std::function<void(QuotaKey, QuotaAccount&)> update_account,
+                                     AccountEvictor try_evict) {
   CHECK(keys.size() <= kMaxUpdatedAccountCount);
   const LockGuard guard =
       CO_TRY(co_await volume.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
@@ -194,8 +224,12 @@ Task<Result<>> update_quota_accounts(Volume& volume, SpaceManager& space,
   LoadedTable table(volume);
   CO_TRY(co_await table.load_nodes(keys));
   CO_TRY(co_await replace_unreadable_nodes(volume, table));
+  bool may_claim_record = true;
   for (const QuotaKey key : keys) {
-    if (const Result<> result = co_await add_missing_account(volume, space, table, key); !result) {
+    if (const Result<> result =
+            co_await add_missing_account(volume, space, table, key, may_claim_record);
+        !result) {
+      may_claim_record = false;
       log_warning("cannot add {} to the quota table: {}", key.to_string(),
                   result.error().to_string());
     }
@@ -204,7 +238,11 @@ Task<Result<>> update_quota_accounts(Volume& volume, SpaceManager& space,
 
   count_probe("fs.quota_table_updated");
   for (const QuotaKey key : keys) {
-    if (auto& [number, node] = table.find_node(key); node.content.accounts.contains(key)) {
+    auto& [number, node] = table.find_node(key);
+    if (try_evict && !node.content.accounts.contains(key)) {
+      evict_for_account(node.content.accounts, key, try_evict);
+    }
+    if (node.content.accounts.contains(key)) {
       update_account(key, node.content.accounts.at(key));
       store_node(volume, number, node);
     }

@@ -17,6 +17,11 @@ constexpr size_t kMaxDeferredCount = 8192;
 constexpr Duration kMaxResumedDeferral = 10s;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
+// Another node that has not dropped its reference after this long is taken to have the file open.
+constexpr Duration kReferenceDropTimeout = 2s;
+// The same for this node after the last close, which a working directory or O_PATH does not count.
+constexpr Duration kLocalDropTimeout = 100ms;
+constexpr Duration kPollInterval = 5ms;
 
 WrappingTime to_wrapping_time(WallTime time) {
   return std::chrono::duration_cast<WrappingTime>(time.time_since_epoch());
@@ -214,10 +219,10 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   const InodeId id = pending.id;
   ListedOrphan orphan{pending};
   pending_orphans_.push_back(orphan);
-  Result<> result = co_await reclaim(pending, position, backlog);
+  Result<> result = co_await reclaim(orphan, position, backlog);
   while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await reclaim(pending, position, backlog);
+    result = co_await reclaim(orphan, position, backlog);
   }
   if (result) {
     --orphan_count_;
@@ -226,10 +231,12 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
-Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan, bool is_adopted) {
+Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan, bool is_adopted) {
   GracePeriod& grace_period = space_.get_grace_period();
   for (bool has_waited = false;;) {
+    orphan.unused_deadline = volume_.get_loop().get_time() + kReferenceDropTimeout;
     LockGuard guard = CO_TRY(co_await exclude_references(volume_, orphan.id));
+    orphan.unused_deadline = TimePoint::max();
     if (references_.is_private(orphan.id)) {
       co_return guard;
     }
@@ -252,6 +259,9 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(PendingOrphan orphan,
       co_return guard;
     }
     guard = {};
+    if (kind != GraceKind::kRevocable) {
+      orphan.unused_deadline = {};
+    }
     const Duration duration = grace_period.get_remaining_time(*kind);
     co_await grace_period.defer_orphan(
         *kind, mark == DeferralMark::kFound ? std::min(duration, kMaxResumedDeferral) : duration);
@@ -304,7 +314,7 @@ Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const 
   co_return permit;
 }
 
-Task<Result<>> OrphanReclaimer::reclaim(PendingOrphan orphan, TablePosition position,
+Task<Result<>> OrphanReclaimer::reclaim(ListedOrphan& orphan, TablePosition position,
                                         Backlog& backlog) {
   const LockGuard open_guard =
       CO_TRY(co_await lock_unreferenced(orphan, /*is_adopted=*/&backlog == &adopted_backlog_));
@@ -378,6 +388,39 @@ std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const
   return orphans;
 }
 
+Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFields&)> filter) {
+  EventLoop& loop = volume_.get_loop();
+  GracePeriod& grace_period = space_.get_grace_period();
+  const TimePoint start_time = loop.get_time();
+  const auto is_unused = [&](const PendingOrphan& orphan, TimePoint deadline) {
+    const bool is_referenced = references_.find(orphan.id.number).has_value();
+    if (orphan.start_time > start_time ||
+        loop.get_time() >=
+            (is_referenced ? std::max(deadline, start_time + kLocalDropTimeout) : deadline) ||
+        volume_.kernel_cache.get_open_counts(orphan.id).total > 0) {
+      return false;
+    }
+    const std::shared_ptr<Inode> inode = inodes_.find(orphan.id.number);
+    return !inode || filter(inode->get_fields());
+  };
+  const auto is_listed_unused = [&](const ListedOrphan& orphan) {
+    const bool is_claimed = grace_period.may_be_claimed(orphan.id.number) &&
+                            !grace_period.is_active(GraceKind::kClaimDelivery);
+    return !is_claimed && is_unused(orphan, orphan.unused_deadline);
+  };
+  const auto is_private_unused = [&](const auto& item) {
+    return is_unused(item.second, TimePoint::max());
+  };
+  while (loop.get_time() < start_time + kReferenceDropTimeout &&
+         (std::any_of(pending_orphans_.begin(), pending_orphans_.end(), is_listed_unused) ||
+          std::ranges::any_of(private_orphans_, is_private_unused))) {
+    if (deferred_count_ > 0) {
+      grace_period.handle_space_shortage();
+    }
+    co_await sleep_for(loop, kPollInterval);
+  }
+}
+
 Task<> OrphanReclaimer::throttle_creation() {
   return own_backlog_.count > kMaxBacklogCount ? wait_for_backlog() : Task<>();
 }
@@ -390,7 +433,6 @@ Task<> OrphanReclaimer::wait_for_backlog() {
 }
 
 Task<> OrphanReclaimer::drain_orphans(Duration timeout) {
-  constexpr Duration kPollInterval = 5ms;
   constexpr int kMaxTimeoutCount = 10;
   for (const auto& [number, orphan] : std::exchange(private_orphans_, {})) {
     spawn_reclaim(orphan);

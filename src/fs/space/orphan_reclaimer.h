@@ -42,8 +42,10 @@ class OrphanReclaimer {
   // The same, and then cancels the rest.
   Task<> stop(Duration timeout);
 
-  // True while an orphan that no node references is being freed.
-  [[nodiscard]] bool is_freeing() const { return own_backlog_.count + adopted_backlog_.count > 0; }
+  // Returns when those of the present orphans are freed that match `filter` and that no process is
+  // known to hold, or after 2 s. Ends a revocable grace period for them.
+  Task<> finish_unused_orphans(std::function<bool(const InodeFields&)> filter);
+
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
   [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const;
 
@@ -55,7 +57,10 @@ class OrphanReclaimer {
   static constexpr size_t kMaxActiveCount = 128;
   static constexpr size_t kMaxCountPerPoll = 8;
 
-  struct ListedOrphan : PendingOrphan, ListHook {};
+  struct ListedOrphan : PendingOrphan, ListHook {
+    // Until then, its reclaim is expected to need no action of a process or of a failed node.
+    TimePoint unused_deadline;
+  };
 
   // The orphans whose open lock is granted.
   struct Backlog {
@@ -86,13 +91,13 @@ class OrphanReclaimer {
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
   Task<> reclaim_with_retries(PendingOrphan pending, TablePosition position, Backlog& backlog);
   // Returns an EX guard of the open lock, once no failed node can restore a reference either.
-  Task<Result<LockGuard>> lock_unreferenced(PendingOrphan orphan, bool is_adopted);
+  Task<Result<LockGuard>> lock_unreferenced(ListedOrphan& orphan, bool is_adopted);
   // Returns the active period that applies to `orphan`, if any.
   [[nodiscard]] std::optional<GraceKind> choose_grace_kind(const PendingOrphan& orphan,
                                                            bool is_adopted) const;
   Task<Result<DeferralMark>> mark_deferral(InodeId id, GraceKind kind);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
-  Task<Result<>> reclaim(PendingOrphan orphan, TablePosition position, Backlog& backlog);
+  Task<Result<>> reclaim(ListedOrphan& orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();

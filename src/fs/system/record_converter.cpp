@@ -51,19 +51,27 @@ Task<Result<>> RecordConverter::convert_records() {
   cursor_.current_count = cursor_.passed_count;
   std::set<GroupIndex> groups;
   std::vector<Task<Result<>>> reads;
-  for (uint64_t group = cursor_.next_record / superblock.records_per_group;
-       group < superblock.group_count; ++group) {
+  reads.reserve(superblock.group_count);
+  for (uint64_t group = 0; group < superblock.group_count; ++group) {
     reads.push_back(skip_if_freed_or_damaged("convert group", group, list_if_used(group, groups)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(reads), kMaxConcurrentReadCount));
 
   TaskScope scope(volume_.get_loop());
   scope.spawn(store_cursor_periodically());
+  const uint64_t first_group = cursor_.next_record / superblock.records_per_group;
   for (const GroupIndex group : groups) {
+    if (group < first_group) {
+      continue;
+    }
     CO_TRY(co_await skip_if_freed_or_damaged(
         "convert group", group,
         services_.space.get_groups().scrub_group(group, /*repairs=*/false)));
     CO_TRY(co_await skip_if_freed_or_damaged("convert group", group, convert_group(group)));
+  }
+  for (const GroupIndex group : groups) {
+    CO_TRY(
+        co_await skip_if_freed_or_damaged("convert group", group, convert_remaining_files(group)));
   }
   scope.cancel_all();
   CO_TRY(co_await store_cursor({}));
@@ -97,6 +105,23 @@ Task<Result<>> RecordConverter::convert_group(GroupIndex group) {
   CO_TRY(co_await scan_group_records(volume_, group, visit_record));
   co_return co_await convert_directories(
       std::move(directories), volume_.superblock.get_first_unit(group + 1, UnitKind::kRecord));
+}
+
+// No directory leads to an orphan, or to the files of a damaged directory. Quotas count them too.
+Task<Result<>> RecordConverter::convert_remaining_files(GroupIndex group) {
+  std::vector<InodeId> files;
+  const auto visit_record = [&](RecordNumber number, const Metadata& record) -> Task<Result<>> {
+    if (const Result<InodeRecord> inode = decode_inode(record, volume_.superblock);
+        inode && !inode->fields.has_format_2) {
+      files.push_back({number, inode->fields.generation});
+    }
+    if (files.size() < kFileBatchSize) {
+      return Result<>();
+    }
+    return convert_inodes(std::exchange(files, {}), /*parent=*/0);
+  };
+  CO_TRY(co_await scan_group_records(volume_, group, visit_record));
+  co_return co_await convert_inodes(std::move(files), /*parent=*/0);
 }
 
 Task<Result<>> RecordConverter::convert_directories(std::vector<InodeId> directories,
@@ -141,7 +166,8 @@ Task<Result<>> RecordConverter::convert_inode(InodeId id, RecordNumber parent) {
   const LockedInode inode = CO_TRY(co_await services_.inodes.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   const RecordNumber last_parent = fields.last_parent != 0 ? fields.last_parent : parent;
-  if (fields.link_count > 0 && (!fields.has_format_2 || fields.last_parent != last_parent)) {
+  if (!fields.is_being_freed &&
+      (!fields.has_format_2 || (fields.link_count > 0 && fields.last_parent != last_parent))) {
     CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
     count_probe("fs.inode_converted");
     inode->modify_fields().last_parent = last_parent;

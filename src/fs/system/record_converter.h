@@ -31,6 +31,7 @@ class RecordConverter {
   Task<> store_cursor_periodically();
   Task<Result<>> list_if_used(GroupIndex group, std::set<GroupIndex>& groups) const;
   Task<Result<>> convert_group(GroupIndex group);
+  Task<Result<>> convert_remaining_files(GroupIndex group);
   Task<Result<>> convert_directories(std::vector<InodeId> directories, RecordNumber next_record);
   Task<Result<>> convert_directory(InodeId id);
   Task<Result<>> convert_inodes(std::vector<InodeId> ids, RecordNumber parent);

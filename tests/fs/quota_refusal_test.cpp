@@ -1,0 +1,80 @@
+// A call fails with EDQUOT exactly if the files that exist leave no room for it.
+#include "fs/quota_fixture.h"
+
+namespace rollfs {
+namespace {
+
+constexpr size_t kClientCount = 4;
+constexpr size_t kMaxFileCount = 5;
+constexpr uint64_t kMaxBlockCount = 100;
+
+class QuotaRefusalTest : public QuotaFixture {
+ protected:
+  uint64_t choose_number(uint64_t limit) {
+    return cluster_->get_simulator().get_random().generate_below(limit);
+  }
+
+  SimulatedNode& choose_client() { return get_node(choose_number(kClientCount)); }
+
+  [[nodiscard]] uint64_t count_blocks() const {
+    uint64_t count = 0;
+    for (const auto& [path, block_count] : block_counts_) {
+      count += block_count;
+    }
+    return count;
+  }
+
+  void create_file(const std::string& path) {
+    const uint64_t block_count = 1 + choose_number(kMaxBlockCount / 2);
+    const int error_code =
+        get_error_code(choose_client().write_file(path, make_blocks(block_count)));
+    const bool has_inode = block_counts_.size() < kMaxFileCount;
+    const bool has_blocks = count_blocks() + block_count <= kMaxBlockCount;
+    ASSERT_EQ(error_code, has_inode && has_blocks ? 0 : EDQUOT);
+    refusal_count_ += error_code == EDQUOT ? 1 : 0;
+    if (has_inode) {
+      block_counts_[path] = has_blocks ? block_count : 0;
+    }
+  }
+
+  void run_step() {
+    const std::string path = fmt::format("/show/{}", choose_number(2 * kMaxFileCount));
+    if (!block_counts_.contains(path)) {
+      create_file(path);
+    } else if (choose_number(3) == 0) {
+      ASSERT_OK(choose_client().write_file(path, ""));
+      block_counts_[path] = 0;
+    } else {
+      ASSERT_OK(choose_client().read_file(path));
+      ASSERT_OK(choose_client().unlink_file(path));
+      block_counts_.erase(path);
+    }
+  }
+
+  std::map<std::string, uint64_t> block_counts_;  // By the path of each file.
+  size_t refusal_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, QuotaRefusalTest, testing::Range<uint64_t>(1, 9));
+
+TEST_P(QuotaRefusalTest, FollowsEachCallOfAnyNodeAcrossAnUpgradeAndAFailure) {
+  start_cluster({.node_count = kClientCount + 1, .seed = GetParam()});
+  set_limit(make_target("/show"), {kMaxBlockCount, kMaxFileCount + 1});
+  for (int step = 0; step < 300; ++step) {
+    ASSERT_NO_FATAL_FAILURE(run_step()) << "step " << step;
+    if (step == 100) {
+      ASSERT_OK(choose_client().upgrade());
+    } else if (step == 200) {
+      cluster_->advance_clock(1s);  // The orphans from before a failure keep their grace period.
+      get_node(kClientCount).kill();
+      ASSERT_TRUE(cluster_->get_simulator().run_until(
+          [&] { return get_node(0).get_status().view->members.size() == kClientCount; }, 60s));
+      cluster_->advance_clock(1s);
+    }
+  }
+  EXPECT_GT(refusal_count_, 0);
+  EXPECT_EQ(count_wrong_accounts(), 0);
+}
+
+}  // namespace
+}  // namespace rollfs
