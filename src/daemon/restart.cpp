@@ -23,19 +23,19 @@ bool may_hold_descriptors(const std::filesystem::path& mountpoint) {
 
 // False if the kernel's stacks show that no thread of the process waits within FUSE.
 bool may_wait_for_request(pid_t process_id) {
+  if (read_thread_file(::gettid(), "stack").find("+0x") == std::string::npos) {
+    return true;  // This process may not read stacks, or they have no symbols.
+  }
   std::error_code error;
   std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", process_id), error);
   for (; !error && threads != std::filesystem::directory_iterator(); threads.increment(error)) {
     const auto thread_id = static_cast<uint32_t>(std::stoul(threads->path().filename()));
-    char state = 0;
-    find_status_field(read_thread_status(thread_id), "State") >> state;
     if (const std::string stack = read_thread_file(thread_id, "stack");
-        state != 'Z' &&
-        (stack.find("+0x") == std::string::npos || stack.find("fuse") != std::string::npos)) {
+        stack.find("fuse") != std::string::npos && stack.find(" do_exit") == std::string::npos) {
       return true;
     }
   }
-  return static_cast<bool>(error);
+  return false;
 }
 
 }  // namespace

@@ -444,6 +444,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return inode && inode->get_fields().link_count == 0 && references_.is_only_holder(id);
   }
 
+  [[nodiscard]] bool is_unwatched_file(InodeId id) override { return open_files_.is_unwatched(id); }
+
+  Task<Result<bool>> correct_project(InodeId id, InodeId parent, std::string name) override {
+    return move_to_directory_project(services_, id, parent, std::move(name));
+  }
+
   void record_writable_close(InodeId id) override { seals_.start_sealing(id); }
 
   void record_close(InodeId id) override {

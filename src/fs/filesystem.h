@@ -232,6 +232,8 @@ enum class ExclusiveUse : uint8_t { kWrite, kExecute };
 
 struct ContentVersion {
   uint64_t layout_hash = 0;  // Of the size and the block numbers. Data is copy-on-write.
+  // The same with all adjacent extents joined, so that adding checksums cannot change it.
+  uint64_t joined_layout_hash = 0;
   Timestamp modification_time;
 };
 
@@ -394,6 +396,15 @@ class Filesystem {
   }
   // True if the file has no link and no reference on another node. Needs no lease.
   [[nodiscard]] virtual bool is_private_file(InodeId /*id*/) const { return false; }
+  // True if no other node is known to have had the open file open, or changed it, since this one
+  // has opened it or has rejoined.
+  [[nodiscard]] virtual bool is_unwatched_file(InodeId /*id*/) { return false; }
+  // Gives the file `id` the quota of `parent`, if `name` there is its only one. A link that was in
+  // a tree at the start of its quota leaves the file in that project. Yields true after a change.
+  virtual Task<Result<bool>> correct_project(InodeId /*id*/, InodeId /*parent*/,
+                                             std::string /*name*/) {
+    return false;
+  }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
   // Follows the close of the last writable descriptor of the file on this node.

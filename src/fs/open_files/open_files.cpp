@@ -149,6 +149,14 @@ Task<Result<>> OpenFiles::prepare_downconversion(RecordNumber number, LockMode t
   co_return co_await watches_.watch_lock(LockType::kInode, *id);
 }
 
+bool OpenFiles::is_unwatched(InodeId id) const {
+  const LockGuard guard = volume_.locks.acquire_if_cached(
+      make_lock_name(LockType::kInode, id.number), LockMode::kProtectedRead);
+  const WatcherList watchers = guard ? guard.get_watchers() : WatcherList();
+  return guard && (!watchers || watchers->empty()) &&
+         !watches_.is_watching(LockType::kInode, id.number);
+}
+
 void OpenFiles::record_close(InodeId id) {
   if (volume_.kernel_cache.get_open_counts(id).total > 0) {
     return;

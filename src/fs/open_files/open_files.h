@@ -38,6 +38,8 @@ class OpenFiles {
   // The part of the downconversion of a kInode lock that follows the commit.
   Task<Result<>> prepare_downconversion(RecordNumber number, LockMode target_mode);
   void record_close(InodeId id);
+  // See Filesystem::is_unwatched_file().
+  [[nodiscard]] bool is_unwatched(InodeId id) const;
   // Starts to read the sizes and to take the locks of all open files.
   void restore_files();
   // The same for one file after a rejoin. Returns when the cached size is at least the real one.

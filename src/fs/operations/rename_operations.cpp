@@ -22,9 +22,12 @@ Task<Result<>> check_is_empty(const NamespaceServices& services, const LockedDir
 }
 
 Task<Result<ProjectChange>> prepare_move(const NamespaceServices& services,
-                                         const LockedName& source, const LockedName& target) {
-  return prepare_project_change(services.quotas, **source.inode, source.directory_rules.project_id,
-                                target.directory_rules.project_id);
+                                         const LockedName& source, const LockedName& target,
+                                         RenameMode mode) {
+  return prepare_project_change(
+      services.quotas, **source.inode, source.directory_rules.project_id,
+      target.directory_rules.project_id,
+      mode == RenameMode::kExchange ? target.inode->inode.get() : nullptr);
 }
 
 // Makes `name` refer to `inode`, or to nothing if that is null.
@@ -131,6 +134,30 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   co_return co_await services.volume.log.commit();
 }
 
+Task<Result<bool>> move_to_directory_project(const NamespaceServices& services, InodeId id,
+                                             InodeId parent, std::string name) {
+  if (const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
+      fields.link_count != 1 || !fields.has_removed_link ||
+      fields.project_id == CO_TRY(co_await services.inodes.read_fields(parent)).project_id) {
+    co_return false;
+  }
+  LockedName locked{parent, name};
+  NameLockSet locks(services);
+  CO_TRY(co_await locks.lock({&locked, 1}));
+  if (!locked.entry || locked.entry->inode != id || locked.is_damaged()) {
+    co_return false;
+  }
+  Inode& inode = **locked.inode;
+  ProjectChange change =
+      CO_TRY(co_await prepare_move(services, locked, locked, RenameMode::kReplace));
+  if (change.project_id == inode.get_fields().project_id) {
+    co_return false;
+  }
+  CO_TRY(co_await services.space.wait_for_admission(SpacePriority::kReclaim));
+  apply_project_change(inode, std::move(change));
+  co_return true;
+}
+
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
                             ParentAndName target, RenameMode mode, ChangeReceipt* receipt) {
   std::array names = {LockedName{source.parent, source.name},
@@ -172,10 +199,10 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   if (mode == RenameMode::kExchange) {
     CO_TRY(services.losses.check_publication(**to.inode));
   }
-  ProjectChange source_project = CO_TRY(co_await prepare_move(services, from, to));
+  ProjectChange source_project = CO_TRY(co_await prepare_move(services, from, to, mode));
   ProjectChange target_project;
   if (mode == RenameMode::kExchange) {
-    target_project = CO_TRY(co_await prepare_move(services, to, from));
+    target_project = CO_TRY(co_await prepare_move(services, to, from, mode));
   }
   std::optional<PreparedWhiteout> whiteout;
   if (source.whiteout != nullptr) {

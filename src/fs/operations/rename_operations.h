@@ -18,4 +18,8 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
 Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
                             ParentAndName target, RenameMode mode, ChangeReceipt* receipt);
 
+// See Filesystem::correct_project().
+Task<Result<bool>> move_to_directory_project(const NamespaceServices& services, InodeId id,
+                                             InodeId parent, std::string name);
+
 }  // namespace rollfs

@@ -385,6 +385,7 @@ Task<Result<>> QuotaManager::run_collection(Collection& collection) {
 
 Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
   if (collection.lock == QuotaLock::kOrphans) {
+    std::ignore = co_await load_limits();
     co_await finish_orphans_();
     co_await merge_until_successful(ledger_.list_unlocked_accounts());
     co_return {};

@@ -7,8 +7,20 @@ namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kVersionSection{"fuse.program_versions", SectionKind::kCritical};
+constexpr SnapshotSection kLayoutSection{"fuse.program_layouts"};
 
 }  // namespace
+
+// The comparison must precede the addition of checksums, and an idle program causes none.
+Task<> ProgramGuard::complete_programs(Filesystem& filesystem) {
+  for (auto next = programs_.begin(); next != programs_.end();) {
+    const KernelInodeId inode = next->first;
+    if (!next->second.joined_layout_hash) {
+      std::ignore = co_await has_same_layout(filesystem, inode);
+    }
+    next = programs_.upper_bound(inode);
+  }
+}
 
 Task<Result<>> ProgramGuard::check_content(Filesystem& filesystem, KernelInodeId inode) {
   if (!CO_TRY(co_await is_unchanged(filesystem, inode))) {
@@ -43,7 +55,8 @@ Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelI
       CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
   const Timestamp time = version.modification_time;
   Program current{.layout_hash = static_cast<uint32_t>(version.layout_hash),
-                  .time_hash = static_cast<uint32_t>(time.seconds) ^ time.nanoseconds};
+                  .time_hash = static_cast<uint32_t>(time.seconds) ^ time.nanoseconds,
+                  .joined_layout_hash = static_cast<uint32_t>(version.joined_layout_hash)};
   if (programs_.contains(inode) && programs_.at(inode).time_hash == current.time_hash) {
     current.head_checksum = programs_.at(inode).head_checksum;
   } else {
@@ -55,7 +68,7 @@ Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelI
     // The kernel denies writers only after the OPEN.
     const ContentVersion later =
         CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
-    if (later.layout_hash != version.layout_hash) {
+    if (later.joined_layout_hash != version.joined_layout_hash) {
       co_return make_error(ETXTBSY, "the file of a program is being written");
     }
   }
@@ -64,8 +77,10 @@ Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelI
   }
   const auto [position, is_new] = programs_.try_emplace(inode, current);
   Program& program = position->second;
-  if (program.layout_hash != current.layout_hash ||
-      program.head_checksum != current.head_checksum) {
+  const bool is_same_layout = program.joined_layout_hash
+                                  ? program.joined_layout_hash == current.joined_layout_hash
+                                  : program.layout_hash == current.layout_hash;
+  if (!is_same_layout || program.head_checksum != current.head_checksum) {
     co_return false;
   }
   if (std::exchange(program, current) != current || is_new) {
@@ -77,6 +92,7 @@ Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelI
 void ProgramGuard::handle_count_change(KernelInodeId inode) {
   if (!is_running(inode) && data_versions_.erase(inode) + programs_.erase(inode) > 0) {
     table_.get_record().erase_entries(EntryKind::kProgramVersion, inode);
+    table_.get_record().erase_entries(EntryKind::kProgramLayout, inode);
     table_.get_record().erase_entries(EntryKind::kRunningProgram, inode);
   }
 }
@@ -86,6 +102,11 @@ void ProgramGuard::save_state(SnapshotWriter& writer) const {
   for (const auto& [inode, program] : programs_) {
     writer.write(inode, program.layout_hash, program.head_checksum, program.time_hash);
   }
+  writer.write_section(kLayoutSection, [&] {
+    for (const auto& [inode, program] : programs_) {
+      writer.write(program.joined_layout_hash);
+    }
+  });
   if (!data_versions_.empty()) {
     writer.write_section(kVersionSection, [&] { writer.write(data_versions_); });
   }
@@ -97,9 +118,18 @@ void ProgramGuard::restore_state(SnapshotReader& reader) {
     Program& program = programs_[reader.read<KernelInodeId>()];
     reader.read_into(program.layout_hash, program.head_checksum, program.time_hash);
   }
+  reader.read_section(kLayoutSection, [&] {
+    for (auto& [inode, program] : programs_) {
+      reader.read_into(program.joined_layout_hash);
+    }
+  });
 }
 
+// A crash between the two entries leaves the joined hash, which alone is compared.
 void ProgramGuard::publish_program(KernelInodeId inode, const Program& program) {
+  if (program.joined_layout_hash) {
+    table_.get_record().set_entry(EntryKind::kProgramLayout, inode, 0, *program.joined_layout_hash);
+  }
   table_.get_record().set_entry(EntryKind::kRunningProgram, inode,
                                 (uint64_t{program.layout_hash} << 32U) | program.head_checksum,
                                 program.time_hash);
@@ -123,6 +153,13 @@ void ProgramGuard::recover_state() {
     programs_[entry.inode] = {static_cast<uint32_t>(entry.key >> 32U),
                               static_cast<uint32_t>(entry.key), static_cast<uint32_t>(entry.value)};
     handle_count_change(entry.inode);
+  }
+  for (const RecordedEntry& entry : table_.get_record().list_entries(EntryKind::kProgramLayout)) {
+    if (const auto found = programs_.find(entry.inode); found != programs_.end()) {
+      found->second.joined_layout_hash = entry.value;
+    } else {
+      table_.get_record().erase_entries(EntryKind::kProgramLayout, entry.inode);
+    }
   }
 }
 

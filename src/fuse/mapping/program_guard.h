@@ -4,6 +4,7 @@
 #include <map>
 
 #include "fuse/attributes/descriptor_counts.h"
+#include "runtime/task_scope.h"
 
 namespace rollfs {
 
@@ -13,6 +14,17 @@ class ProgramGuard {
  public:
   ProgramGuard(InodeTable& table, const DescriptorCounts& descriptors)
       : table_(table), descriptors_(descriptors) {}
+
+  // Adds the joined layout hash to the programs that an earlier release has passed on.
+  void start_completion(EventLoop& loop, Filesystem& filesystem) {
+    (completion_ ? *completion_ : completion_.emplace(loop)).spawn(complete_programs(filesystem));
+  }
+  void cancel_completion() {
+    if (completion_) {
+      completion_->cancel_all();
+    }
+  }
+  Task<> wait_for_completion() { return completion_ ? completion_->join() : Task<>(); }
 
   // The kernel admits no writer beside a program, but a refused execve() has a descriptor too.
   [[nodiscard]] bool is_running(KernelInodeId inode) const {
@@ -36,10 +48,12 @@ class ProgramGuard {
     uint32_t layout_hash = 0;
     uint32_t head_checksum = 0;  // Overwrites can restore the layout. The head has the build ID.
     uint32_t time_hash = 0;      // At the last comparison of `head_checksum`.
+    std::optional<uint32_t> joined_layout_hash;  // Releases 1.2.1 and 1.3.0 do not pass it on.
 
     bool operator==(const Program&) const = default;
   };
 
+  Task<> complete_programs(Filesystem& filesystem);
   Task<Result<bool>> is_unchanged(Filesystem& filesystem, KernelInodeId inode);
   Task<Result<bool>> has_same_layout(Filesystem& filesystem, KernelInodeId inode);
   void publish_program(KernelInodeId inode, const Program& program);
@@ -48,6 +62,7 @@ class ProgramGuard {
   const DescriptorCounts& descriptors_;
   std::map<KernelInodeId, uint32_t> data_versions_;
   std::map<KernelInodeId, Program> programs_;  // Those that started without a data version.
+  std::optional<TaskScope> completion_;
 };
 
 }  // namespace rollfs

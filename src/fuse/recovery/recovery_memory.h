@@ -70,6 +70,7 @@ enum class EntryKind : uint32_t {
   kWriteHistory,      // The index of a value of a WriteHistory, and that value.
   kAcceptingHandle,   // The file handle.
   kReportingRequest,  // The file handle, and the identifier of the FSYNC.
+  kProgramLayout,     // 0, and the joined layout hash.
 };
 
 // One item of the state that few inodes have.

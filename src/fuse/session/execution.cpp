@@ -14,6 +14,13 @@ bool has_failed_end_check(const Request& request, const Result<Reply>& reply) {
   return request.end_check != EndCheck::kNone && !reply && reply.error().code == kErrorNotAtEnd;
 }
 
+// Returns the inode whose quota has refused `request`, or 0.
+KernelInodeId find_refused_inode(const Request& request, const Result<Reply>& reply) {
+  const bool is_refused =
+      !reply && reply.error().code == EDQUOT && !is_applied(get_receipt(request));
+  return is_refused ? find_resized_inode(request) : 0;
+}
+
 }  // namespace
 
 Task<> KernelSession::run_request(PendingRequest& request) {
@@ -90,7 +97,8 @@ bool KernelSession::end_operation(PendingRequest& request, WritablePages::Access
 bool KernelSession::may_delay_reply(const PendingRequest& request, const Result<Reply>& reply) {
   return request.state != RequestState::kRunning || request.is_page_read() ||
          open_files_.get_size_guard().needs_preparation(request, reply) ||
-         has_failed_end_check(request, reply) || permissions_.needs_preparation(request, reply) ||
+         has_failed_end_check(request, reply) || find_refused_inode(request, reply) != 0 ||
+         permissions_.needs_preparation(request, reply) ||
          (reply &&
           (link_counts_.find_link_removal(request, *reply) != 0 ||
            writable_pages_.must_delay_open(request) || mapped_reads_.may_lose_data(request))) ||
@@ -123,6 +131,15 @@ Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& 
       co_return false;
     }
     reply = Failure(resolution.error());
+  }
+  if (const KernelInode& file = table_.get_inode(find_refused_inode(request, reply));
+      !file.names.empty() && request.state == RequestState::kRunning) {
+    const Name& name = *file.names.front();
+    const Result<bool> has_moved =
+        co_await filesystem_->correct_project(file.id, table_.get_inode(name.parent).id, name.text);
+    if (has_moved.value_or(false)) {
+      co_return false;
+    }
   }
   if (permissions_.needs_preparation(request, reply) &&
       !co_await permissions_.prepare_reply(request, reply)) {

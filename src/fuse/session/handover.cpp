@@ -43,6 +43,7 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
     retry_deadline_ = loop_.get_time() + kRetryDrainTimeout;
     scheduler_.set_paused(true);
     co_await permissions_.wait_for_read();
+    co_await open_files_.get_program_guard().wait_for_completion();
   }
   while (mode_ == Mode::kDraining &&
          (scheduler_.has_running_requests() || is_finishing_retries() ||

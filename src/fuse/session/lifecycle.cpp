@@ -47,6 +47,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   file_lock_manager_ = nullptr;
   scheduler_.detach_filesystem();
   operations_.reset();
+  open_files_.get_program_guard().cancel_completion();
   permissions_.detach_filesystem();
   filesystem_ = nullptr;
   open_files_.set_filesystem(nullptr);
@@ -122,6 +123,7 @@ Task<> KernelSession::stop() {
   scheduler_.stop();
   co_await scheduler_.join();
   co_await permissions_.wait_for_read();
+  co_await open_files_.get_program_guard().wait_for_completion();
   co_await writable_pages_.flush_all();
   co_await page_watcher_.release_all_files();
   detach_filesystem({});
@@ -155,6 +157,7 @@ void KernelSession::create_operations() {
                mode_ == Mode::kServing && !scheduler_.is_stopped();
       },
       options_.mount_flags);
+  open_files_.get_program_guard().start_completion(loop_, *filesystem_);
   operations_->inherit_resolved_names(std::exchange(inherited_names_, {}));
   scheduler_.attach_filesystem();
 }
