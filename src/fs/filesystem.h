@@ -403,7 +403,7 @@ class Filesystem {
   // a tree at the start of its quota leaves the file in that project. Yields true after a change.
   virtual Task<Result<bool>> correct_project(InodeId /*id*/, InodeId /*parent*/,
                                              std::string /*name*/) {
-    return false;
+    co_return false;
   }
   // Follows each reduction of KernelCache::get_open_counts().
   virtual void record_close(InodeId /*id*/) {}
