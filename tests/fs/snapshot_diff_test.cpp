@@ -37,7 +37,9 @@ TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& so
   }
   for (const std::string& path : plan.replaced_paths) {
     EXPECT_TRUE(S_ISDIR(plan.copied_paths.at(path))) << path;
-    remove_subtree(copy, path);
+    if (tool == BackupTool::kRestic || !S_ISDIR(copy.at(path).attributes.mode)) {
+      remove_subtree(copy, path);  // rsync replaces only a file.
+    }
   }
   for (const auto& [path, file_type] : plan.copied_paths) {
     EXPECT_FALSE(S_ISDIR(file_type) && copy.contains(path) && !S_ISDIR(copy[path].attributes.mode))
