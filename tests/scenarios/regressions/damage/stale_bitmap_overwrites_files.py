@@ -6,8 +6,8 @@ from disk_image import Layout, access_image
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, write_file
 
 
-def run_scenario() -> int:
-    with Cluster(1, "64M") as cluster:
+def run_scenario(disk_format: int = 2) -> int:
+    with Cluster(1, "64M", ("--format", disk_format)) as cluster:
         for index in range(2):  # Only their blocks are to collide.
             write_file(cluster.get_path(0, f"file-{index}"), b"")
         cluster.control_node(0, "stop")

@@ -4,6 +4,7 @@ It calls munmap while its node has no disk path. --control calls that after the 
 """
 
 import ctypes
+import functools
 import mmap
 import multiprocessing
 import signal
@@ -27,9 +28,9 @@ def run_writer(path: str, connection: Connection) -> None:
     connection.recv()
 
 
-def run_reader(path: str, connection: Connection) -> None:
+def run_reader(mode: str, path: str, connection: Connection) -> None:
     signal.signal(signal.SIGBUS, lambda *_: None)
-    with open(path, "rb") as file:
+    with open(path, mode) as file:
         offset = ctypes.c_long(0)
         address = libc.mmap(None, SIZE, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), offset)
     mapping = (ctypes.c_char * SIZE).from_address(address)
@@ -38,12 +39,12 @@ def run_reader(path: str, connection: Connection) -> None:
     unmap_file(mapping)
 
 
-def main() -> int:
+def main(reader_mode: str = "rb") -> int:
     with Cluster(3) as cluster:
         path = cluster.get_path(1, "frame")
         write_file(path, bytes(SIZE))
         jobs, connections = [], []
-        for target in (run_writer, run_reader):
+        for target in (run_writer, functools.partial(run_reader, reader_mode)):
             connection, job_connection = multiprocessing.Pipe()
             job = multiprocessing.Process(target=target, args=(path, job_connection), daemon=True)
             job.start()

@@ -15,10 +15,10 @@ from regressions.mapping.lmdb_hides_last_commit import SOURCE, start_client
 ROW_COUNT, ROUND_COUNT, LATER_KEY = 4, 3, 100
 
 
-def has_violation() -> bool:
+def has_violation(writer_flags: str) -> bool:
     with Cluster(3) as cluster:
         command = ["cc", "-xc", "-", "-llmdb", "-o", f"{cluster.directory}/client"]
-        flags = 'strstr(arguments[1], "/mnt/0/") ? MDB_NOSYNC : 0'
+        flags = f'strstr(arguments[1], "/mnt/0/") ? {writer_flags} : 0'
         source = "#include <string.h>" + SOURCE.replace("[1], 0,", f"[1], {flags},")
         subprocess.run(command, input=source, text=True, check=True)
         os.mkdir(cluster.get_path(1, "database"))
@@ -39,8 +39,8 @@ def has_violation() -> bool:
     return bool(missing_keys or survivor.returncode)
 
 
-def main() -> int:
-    return int(any(has_violation() for _ in range(ROUND_COUNT)))
+def main(writer_flags: str = "MDB_NOSYNC") -> int:
+    return int(any(has_violation(writer_flags) for _ in range(ROUND_COUNT)))
 
 
 if __name__ == "__main__":

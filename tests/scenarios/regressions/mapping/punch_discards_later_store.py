@@ -27,7 +27,7 @@ def store_to_hole(mapping: mmap.mmap, has_returned: mmap.mmap) -> None:
         os._exit(error.errno)
 
 
-def main() -> int:
+def main(accepts_eio: bool = True) -> int:
     with Cluster(1) as cluster:
         path = cluster.get_path(0, "ring")
         write_file(path, bytes(SIZE))
@@ -47,7 +47,8 @@ def main() -> int:
                 writer.join()
                 assert writer.exitcode in (0, errno.EIO), f"unexpected {writer.exitcode=}"
                 round_count += 1
-                lost_count += writer.exitcode == 0 and os.pread(file.fileno(), 1, SIZE - 2) != b"\2"
+                must_survive = writer.exitcode == 0 or not accepts_eio
+                lost_count += must_survive and os.pread(file.fileno(), 1, SIZE - 2) != b"\2"
     print(f"lost stores: expected 0, actual {lost_count} with {round_count=}")
     return int(lost_count > 0)
 

@@ -42,7 +42,7 @@ def append_byte(descriptor: int) -> object:
     return os.lseek(descriptor, 0, os.SEEK_CUR), os.fstat(descriptor).st_size
 
 
-def main() -> int:
+def main(accepts_eio: bool = True) -> int:
     with (
         ControlledCluster(3) as cluster,
         contextlib.ExitStack() as files,
@@ -71,7 +71,7 @@ def main() -> int:
         for call in calls:
             call.result()
     print(f"position and size: expected=(5, 5) actual={results}")
-    if results["extend"] == (os.strerror(errno.EIO), 4):  # See docs/limits.md.
+    if accepts_eio and results["extend"] == (os.strerror(errno.EIO), 4):  # See docs/limits.md.
         del results["extend"]
     return int(set(results.values()) != {(5, 5)})
 

@@ -7,6 +7,7 @@ fault.
 import multiprocessing
 import os
 import sys
+from collections.abc import Sequence
 from multiprocessing.connection import Connection
 
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
@@ -25,7 +26,7 @@ def copy_on_request(path: str, flags: int, connection: Connection) -> None:
         connection.send("error")
 
 
-def main(flags: int = os.O_RDONLY) -> int:
+def main(flags: int = os.O_RDONLY, faults: Sequence[str] = ("isolate", "disconnect-disk")) -> int:
     with Cluster(3) as cluster:
         write_file(cluster.get_path(0, "log"), bytes(1000))
         connection, child_connection = multiprocessing.Pipe()
@@ -38,8 +39,8 @@ def main(flags: int = os.O_RDONLY) -> int:
         child_connection.close()
         connection.recv()
         if "--control" not in sys.argv:
-            cluster.control_node(1, "isolate")
-            cluster.control_node(1, "disconnect-disk")
+            for fault in faults:
+                cluster.control_node(1, fault)
         write_file(cluster.get_path(0, "log"), bytes(1000), "ab")
         connection.send("copy")
         result = connection.recv() if connection.poll(10) else "blocked"
