@@ -53,7 +53,7 @@ Task<Result<Json>> Freezer::run_command(ControlHandler handler, ControlRequest r
     co_return co_await handler(std::move(request));
   }
   if (thawed_policy_ == ChangePolicy::kFail) {
-    co_return make_error(EROFS, "a mount with `-o snapshot` cannot change its disk");
+    co_return make_error(EROFS, "a snapshot mount cannot change its disk");
   }
   while (is_active()) {
     co_await thawed_.wait();
