@@ -435,6 +435,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return open_files_.get_sizes().read_size(id);
   }
 
+  void start_size_refresh(InodeId id) override { open_files_.get_sizes().start_size_refresh(id); }
+
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const override {
     return open_files_.get_sizes().find_latest_size(id);
   }

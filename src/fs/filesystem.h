@@ -390,6 +390,9 @@ class Filesystem {
   virtual Task<Result<std::optional<uint64_t>>> watch_size(InodeId /*id*/) {
     co_return std::nullopt;
   }
+  // Calls KernelCache::update_size() for the open file as soon as its present changes are
+  // committed.
+  virtual void start_size_refresh(InodeId /*id*/) {}
   // Returns the newest known size of an open file, or nothing if no other node has changed it.
   [[nodiscard]] virtual std::optional<uint64_t> find_latest_size(InodeId /*id*/) const {
     return std::nullopt;

@@ -227,12 +227,13 @@ TEST_F(DeferredWriteTest, OverwriteAdvancesTheLostOffsetAndEndsTheLoss) {
   kill_node(0);
   ASSERT_EQ(read_lost_offset(), 0);
   SimulatedNode& node = get_node(1);
-  ASSERT_OK(node.write_data(file_, 1, std::string(199, 'x')));
+  ASSERT_OK(node.write_data(file_, 160, std::string(40, 'a')));
+  ASSERT_OK(node.write_data(file_, 100, std::string(50, 'a')));
   EXPECT_EQ(read_lost_offset(), 0);
-  ASSERT_OK(node.write_data(file_, 0, std::string(150, 'a')));
+  ASSERT_OK(node.write_data(file_, 0, std::string(100, 'a')));
   EXPECT_EQ(read_lost_offset(), 150);
   EXPECT_EQ(get_error_code(node.rename_file("/file", "/renamed")), EIO);
-  ASSERT_OK(node.write_data(file_, 150, std::string(50, 'a')));
+  ASSERT_OK(node.write_data(file_, 150, std::string(10, 'a')));
   EXPECT_OK(node.rename_file("/file", "/renamed"));
   EXPECT_TRUE(has_content(get_node(2).read_file("/renamed"), std::string(200, 'a')));
 }

@@ -104,7 +104,15 @@ void Inode::set_data_loss(DataLoss state) {
 
 void Inode::replace_lost_data(uint64_t begin, uint64_t end) {
   const std::optional<uint64_t> offset = get_lost_offset();
-  if (!offset || begin > *offset || end <= *offset) {
+  if (!offset || end <= *offset) {
+    return;
+  }
+  replaced_ends_[begin] = std::max(replaced_ends_[begin], end);
+  end = *offset;
+  while (!replaced_ends_.empty() && replaced_ends_.begin()->first <= end) {
+    end = std::max(end, replaced_ends_.extract(replaced_ends_.begin()).mapped());
+  }
+  if (end == *offset) {
     return;
   }
   if (end >= fields_.size) {

@@ -170,6 +170,8 @@ class Inode : public Serializable {
   InodeFields fields_;
   InodeCharge charge_;
   WriteAheadLog::CommitMark pending_commit_;
+  // The ends of the writes above the lost offset, by their start.
+  std::map<uint64_t, uint64_t> replaced_ends_;
   bool may_have_older_home_ = false;  // It comes from the lock value of another node.
 };
 

@@ -126,6 +126,11 @@ Task<Result<>> SizeExchange::refresh_size(InodeId id, bool may_have_shrunk) {
   co_return {};
 }
 
+void SizeExchange::start_size_refresh(InodeId id) {
+  publications_.spawn(
+      then(refresh_size(id, /*may_have_shrunk=*/false), [](const Result<>&) { return Task<>(); }));
+}
+
 Task<Result<uint64_t>> SizeExchange::read_and_record_size(InodeId id) {
   return and_then(inodes_.lock(id, LockMode::kProtectedRead), [this, id](const LockedInode& inode) {
     record_size(id, get_size(*inode));

@@ -54,6 +54,8 @@ class SizeExchange {
   Task<bool> accept_update(SizeUpdate update);
   // Returns when the kernel has the size that is read under the lock.
   Task<Result<>> refresh_size(InodeId id, bool may_have_shrunk);
+  // The same in the background, for a size that can only have grown.
+  void start_size_refresh(InodeId id);
   Task<Result<std::optional<uint64_t>>> read_size(InodeId id);
   [[nodiscard]] std::optional<uint64_t> find_latest_size(InodeId id) const;
   void stop_tracking(InodeId id) {

@@ -159,6 +159,14 @@ Task<> KernelSession::end_waits_of_killed_callers() {
         scheduler_.try_abandon_request(request, EINTR);
       }
     }
+    // The error of a cancelled change carries no size, and need not wait for the other nodes.
+    for (const PendingRequest& request : requests_) {
+      if (const KernelInodeId inode = find_resized_inode(request);
+          filesystem_ != nullptr && request.state == RequestState::kRunning &&
+          request.cancellation.is_set() && table_.get_inode(inode).open_count > 0) {
+        filesystem_->start_size_refresh(table_.get_inode(inode).id);
+      }
+    }
   }
 }
 
