@@ -70,15 +70,25 @@ bool is_opening_by_handle(uint32_t thread_id) {
       [&](const char* part) { return stack.find(part) != std::string::npos; });
 }
 
-bool is_linking_by_name(uint32_t thread_id) {
+bool is_copying_up(uint32_t thread_id) {
+  std::ignore = read_blocked_system_call(thread_id);
+  return read_thread_file(thread_id, "stack").find(" ovl_copy_up") != std::string::npos;
+}
+
+bool is_linking_by_name(uint32_t thread_id, const std::string& source_name) {
   const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
 #ifdef SYS_link
   if (call && call->number == SYS_link) {
     return true;
   }
 #endif
-  // AT_SYMLINK_FOLLOW can follow a link in /proc/PID/fd.
-  return call && call->number == SYS_linkat && static_cast<int>(call->arguments[4]) == 0;
+  if (!call || call->number != SYS_linkat) {
+    return false;
+  }
+  // AT_SYMLINK_FOLLOW can follow a link in /proc/PID/fd, which has another name than its file.
+  const auto flags = static_cast<int>(call->arguments[4]);
+  return flags == 0 || (flags == AT_SYMLINK_FOLLOW &&
+                        read_last_component(thread_id, call->arguments[1]) == source_name);
 }
 
 }  // namespace rollfs

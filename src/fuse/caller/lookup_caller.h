@@ -21,7 +21,10 @@ struct LookupCaller {
 LookupCaller inspect_lookup_caller(uint32_t thread_id);
 // The same holds for this one. True if the thread has found its file by a handle.
 bool is_opening_by_handle(uint32_t thread_id);
-// Likewise. True if the source of its link() is known to be the last name of a path.
-bool is_linking_by_name(uint32_t thread_id);
+// Likewise. True if the source of its link() is known to be the last name of a path. `source_name`
+// is the name under which the thread has found that file.
+bool is_linking_by_name(uint32_t thread_id, const std::string& source_name);
+// Likewise. True if overlayfs is known to be copying a file to its upper directory in the thread.
+bool is_copying_up(uint32_t thread_id);
 
 }  // namespace rollfs

@@ -11,12 +11,13 @@ class RequestCaller final : public Caller {
  public:
   // A write or a truncation asks to clear the bits only if the caller lacks CAP_FSETID.
   explicit RequestCaller(const fuse_in_header& header, bool is_known_unprivileged = false)
-      : permissions_(header), is_known_unprivileged_(is_known_unprivileged) {}
+      : header_(header), permissions_(header), is_known_unprivileged_(is_known_unprivileged) {}
 
   bool may_keep_privileges() override;
   bool is_in_group(uint32_t group_id) override;
 
  private:
+  fuse_in_header header_;
   CallerPermissions permissions_;
   bool is_known_unprivileged_;
 };

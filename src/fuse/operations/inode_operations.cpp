@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -58,7 +59,7 @@ Task<std::optional<bool>> is_in_chown(WorkerThreads& workers, uint32_t thread_id
 Task<Result<bool>> clear_privileges_before_write(Filesystem& filesystem, InodeId id, Caller& caller,
                                                  AttributeTracker& tracker) {
   const Attributes file = CO_TRY(co_await filesystem.get_attributes(id));
-  InodeFields fields{.mode = file.mode, .group_id = file.group_id};
+  InodeFields fields{.mode = file.mode, .user_id = file.user_id, .group_id = file.group_id};
   clear_privileges_after_write(fields, &caller);
   if (fields.mode != file.mode) {
     CO_TRY(co_await filesystem.set_attributes(id, {.clears_privileges = true, .caller = &caller}));
@@ -138,11 +139,15 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
     input.valid = FATTR_KILL_SUIDGID;
   }
   AttributeChanges changes = decode_attribute_changes(input);
+  if (!table_.get_inode(inode).is_directory) {
+    CO_TRY(co_await correct_privilege_removal(request, id, changes));
+    input.valid &= changes.clears_privileges ? ~0U : ~uint32_t{FATTR_KILL_SUIDGID};
+  }
   changes.check_owner = std::bind_front(&OwnerChecker::check_attribute_change,
                                         OwnerChecker(request.header, get_tracker(inode)), input);
   if (needs_permission_check(request)) {
-    changes.check_access = std::bind_front(&Operations::check_access, this, std::cref(request),
-                                           get_tracker(inode).has_stored_permissions());
+    changes.check_access = std::bind_front(&Operations::check_attribute_access, this,
+                                           std::cref(request), get_tracker(inode));
   }
   RequestCaller caller(request.header, /*is_known_unprivileged=*/changes.size.has_value());
   changes.caller = &caller;
@@ -154,6 +159,26 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
     co_await pages_.invalidate_pages(inode);
   }
   co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)}};
+}
+
+// FUSE sets FATTR_KILL_SUIDGID by the kind of the change and the credentials of the request, and
+// ignores what overlayfs has decided for its caller.
+Task<Result<>> Operations::correct_privilege_removal(const Request& request, InodeId id,
+                                                     AttributeChanges& changes) {
+  const bool may_have_set_id_bits = get_tracker(request.header.nodeid).may_have_set_id_bits();
+  if (changes.size && !changes.clears_privileges && may_have_set_id_bits) {
+    const std::optional<fuse_in_header> thread = apply_thread_credentials(request.header);
+    changes.clears_privileges =
+        thread && !CallerPermissions(*thread).has_global_capability(CAP_FSETID);
+  }
+  // A copy-up sets the owner last.
+  if (changes.user_id && changes.group_id &&
+      (may_have_set_id_bits ||
+       CO_TRY(co_await filesystem_.read_xattrs(id)).contains(kCapabilitiesXattr)) &&
+      co_await call_on_worker(workers_, std::bind_front(is_copying_up, request.header.pid))) {
+    changes.clears_privileges = false;
+  }
+  co_return {};
 }
 
 // A write sends it only to remove capabilities, or before it clears the set-ID bits itself.

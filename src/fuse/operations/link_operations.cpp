@@ -43,7 +43,8 @@ Task<Result<Reply>> Operations::link(Request& request) {
   };
   if (is_missing(entry) && source && source->id == id &&
       std::ranges::all_of(table_.get_inode(inode).names, is_source) &&
-      co_await call_on_worker(workers_, std::bind_front(is_linking_by_name, thread_id))) {
+      co_await call_on_worker(workers_,
+                              std::bind_front(is_linking_by_name, thread_id, source->name))) {
     entry = co_await link_replacement(request, *source, target.text);
   }
   co_return add_entry(request, target.text, CO_TRY(std::move(entry)));

@@ -59,8 +59,11 @@ Task<Result<>> Operations::accept_lost_data(const Request& request, InodeId id) 
   }
   const std::optional<uint64_t> offset = CO_TRY(co_await filesystem_.read_lost_offset(id));
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
-  if (offset &&
-      CallerPermissions(request.header).may_access(rules, W_OK).value_or(request.header.uid == 0) &&
+  const auto may_write = [&](const fuse_in_header& header) {
+    return CallerPermissions(header).may_access(rules, W_OK).value_or(header.uid == 0);
+  };
+  if (offset && may_write(request.header) &&
+      may_write(apply_thread_credentials(request.header).value_or(request.header)) &&
       !is_frozen_()) {
     loss_reports_.begin_report(request);
     CO_TRY(co_await filesystem_.accept_lost_data(id));

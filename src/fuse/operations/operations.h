@@ -193,6 +193,8 @@ class Operations {
   Task<Result<Reply>> get_attributes(Request& request);
   Task<Result<Reply>> read_attributes(Request& request);
   Task<Result<Reply>> set_attributes(Request& request);
+  Task<Result<>> correct_privilege_removal(const Request& request, InodeId id,
+                                           AttributeChanges& changes);
   // For a SETATTR without flags.
   Task<Result<bool>> is_from_chown(const Request& request, InodeId id);
   Task<Result<Reply>> read_symlink(Request& request);
@@ -212,6 +214,10 @@ class Operations {
   // `had_stored_permissions` is the state of the AttributeTracker when `request` started.
   [[nodiscard]] Result<> check_access(const Request& request, bool had_stored_permissions,
                                       const AccessRules& rules) const;
+  // For a SETATTR that needs_permission_check(). `earlier` is the tracker when `request` started.
+  [[nodiscard]] Result<> check_attribute_access(const Request& request,
+                                                const AttributeTracker& earlier,
+                                                const AccessRules& rules) const;
   Task<Result<>> check_link_source(const Request& request, KernelInodeId inode);
   // For a CREATE that has found `file`.
   Task<Result<>> check_existing_file(const Request& request, const Attributes& file);

@@ -22,14 +22,30 @@ bool is_touch(const fuse_setattr_in& input) {
 }  // namespace
 
 bool Operations::needs_permission_check(const Request& request) const {
-  // The kernel ignores the ACLs of a volume that has got them since the mount.
-  const bool has_changed = !get_tracker(request.header.nodeid).has_original_permissions() ||
-                           (!has_acls_ && filesystem_.has_acls());
   if (request.header.opcode != FUSE_SETATTR) {
-    return has_changed;
+    // The kernel ignores the ACLs of a volume that has got them since the mount.
+    return !get_tracker(request.header.nodeid).has_original_permissions() ||
+           (!has_acls_ && filesystem_.has_acls());
   }
   const auto input = request.get_argument<fuse_setattr_in>();
-  return is_touch(input) || (has_changed && (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE);
+  return is_touch(input) || (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE;
+}
+
+// Another node can change the permissions while the request waits for the lock of the inode.
+Result<> Operations::check_attribute_access(const Request& request, const AttributeTracker& earlier,
+                                            const AccessRules& rules) const {
+  if (request.is_truncation()) {
+    const Permissions& checked = earlier.get_permissions();
+    if (checked == rules.permissions && earlier.has_original_permissions() &&
+        (!filesystem_.has_acls() || request.header.uid == checked.user_id)) {
+      return {};
+    }
+    if (checked != rules.permissions && checked.mode != 0 && request.header.uid != 0 &&
+        !CallerPermissions(request.header).may_access(rules, W_OK).has_value()) {
+      return make_error(ESTALE);
+    }
+  }
+  return check_access(request, earlier.has_stored_permissions(), rules);
 }
 
 Task<Result<>> Operations::check_open(const Request& request) {

@@ -42,7 +42,9 @@ def main() -> int:
         job.start()
         late_count = 0
         node_pairs = itertools.cycle(itertools.permutations(range(3), 2))
-        for name, (owner_node, root_node) in zip(map(str, range(ROUND_COUNT)), node_pairs):
+        for name, (owner_node, root_node) in zip(
+            map(str, range(ROUND_COUNT)), node_pairs, strict=False
+        ):
             path = cluster.get_path(root_node, name)
             write_file(path, b"data")
             os.chmod(path, 0o600)
@@ -55,15 +57,11 @@ def main() -> int:
             if "--control" in sys.argv:
                 connection.send(f"{owner_node}/{name}")
             if connection.recv() and (delay := os.stat(path).st_mtime_ns - return_time) > 0:
-                print(
-                    f"the former owner truncated file {name} {delay / 1e6:.1f} ms after the chown returned"
-                )
+                print(f"file {name} was truncated {delay / 1e6:.1f} ms after the chown returned")
                 late_count += 1
         connection.send(None)
         job.join()
-    print(
-        f"truncations by the former owner after {ROUND_COUNT} chown calls: expected=0 actual={late_count}"
-    )
+    print(f"late truncations in {ROUND_COUNT} rounds: expected=0 actual={late_count}")
     return int(late_count > 0)
 
 
