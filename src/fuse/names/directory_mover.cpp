@@ -29,6 +29,18 @@ bool is_handle_lookup(const Request& request) {
          !is_valid_name(ArgumentReader(request.arguments).read_string());
 }
 
+// Returns the source and the target, or nothing if `request` is no rename.
+std::optional<std::array<NameView, 2>> decode_renamed_names(const Request& request) {
+  const uint32_t opcode = request.header.opcode;
+  if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
+    return std::nullopt;
+  }
+  const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
+  ArgumentReader names(request.arguments.subspan(size));
+  return std::array{NameView{request.header.nodeid, names.read_string()},
+                    NameView{request.get_argument<fuse_rename_in>().newdir, names.read_string()}};
+}
+
 }  // namespace
 
 void DirectoryMover::watch_directory(InodeId id) {
@@ -44,6 +56,18 @@ void DirectoryMover::watch_all_directories() {
         state.is_directory && state.has_reference && locator_ != nullptr) {
       locator_->start_following(
           state.id, dependencies_.pins.pin_current_name(state.id, /*is_renamer_waiting=*/false));
+    }
+  }
+}
+
+void DirectoryMover::restore_dentries(const Request& request) {
+  InodeTable& table = dependencies_.table;
+  for (const NameView name : decode_renamed_names(request).value_or(std::array<NameView, 2>())) {
+    if (KernelInode& inode = table.get_inode(table.find_name(name)); inode.is_directory) {
+      inode.metadata.has_outdated_name = true;
+      if (inode.has_reference) {  // Otherwise the rejoin watches it.
+        watch_directory(inode.id);
+      }
     }
   }
 }
@@ -300,18 +324,16 @@ std::vector<KernelInodeId> DirectoryMover::list_changed_directories(const Reques
     return {parent, parent,
             table.find_name({parent, ArgumentReader(request.arguments).read_string()})};
   }
-  if (opcode != FUSE_RENAME && opcode != FUSE_RENAME2) {
+  const std::optional<std::array<NameView, 2>> names = decode_renamed_names(request);
+  if (!names) {
     return {};
   }
-  const size_t size = opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in);
-  ArgumentReader names(request.arguments.subspan(size));
-  const KernelInodeId source = table.find_name({parent, names.read_string()});
+  const KernelInodeId source = table.find_name(names->front());
   // The table loses the name of a removed directory, which may have a new one by now.
   if (source != 0 && !table.get_inode(source).is_directory) {
     return {};
   }
-  const KernelInodeId target_parent = request.get_argument<fuse_rename_in>().newdir;
-  return {parent, target_parent, source, table.find_name({target_parent, names.read_string()})};
+  return {parent, names->back().parent, source, table.find_name(names->back())};
 }
 
 std::shared_ptr<const void> DirectoryMover::begin_directory_change(KernelInodeId parent,

@@ -34,6 +34,8 @@ class DirectoryMover {
   void watch_directory(InodeId id);
   // Call after a rejoin or a handover, before any request is served.
   void watch_all_directories();
+  // Call when the abandoned `request` has ended. The kernel has unhashed the dentries of a rename.
+  void restore_dentries(const Request& request);
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.

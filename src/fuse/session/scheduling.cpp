@@ -113,6 +113,7 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
 
 void KernelSession::release_request(ScheduledRequest& request) {
   if (request.state == RequestState::kAbandoned) {
+    directory_mover_.restore_dentries(to_pending(request));
     for (const KernelInodeId inode : list_named_inodes(to_pending(request))) {
       references_.forget_inode(inode, 1);
     }
