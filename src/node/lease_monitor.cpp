@@ -8,6 +8,34 @@ namespace {
 
 constexpr Duration kLeasePollInterval = 100ms;
 constexpr Duration kProbeInterval = 4s;  // Messenger::probe_peer() lasts for 5 s.
+// One silent witness can have evicted this node and all that acknowledge it. So a mere majority
+// stands for an outage of the disk only for this long after the lease expiry.
+constexpr Duration kMajorityTimeout = 30s;
+
+struct WitnessCounts {
+  size_t acknowledging = 1;  // Includes this node.
+  size_t silent = 0;
+
+  [[nodiscard]] bool has_majority() const { return acknowledging > silent; }
+};
+
+WitnessCounts count_witnesses(Incarnation& incarnation) {
+  const Membership& membership = incarnation.get_membership();
+  const std::vector<LinkFailure> failures = incarnation.get_messenger().get_link_failures();
+  const Duration silence = membership.get_view()->timeouts.silence;
+  WitnessCounts counts;
+  for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
+    const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
+    // A witness that had dropped this node before its process ended still counts.
+    if (failure != failures.end() && failure->is_process_dead &&
+        failure->duration_before_refusal < silence) {
+      continue;
+    }
+    const bool is_silent = failure != failures.end() && failure->duration >= silence;
+    ++(is_silent ? counts.silent : counts.acknowledging);
+  }
+  return counts;
+}
 
 Task<> probe_witnesses(EventLoop& loop, Incarnation& incarnation) {
   while (true) {
@@ -47,23 +75,10 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
   }
 }
 
-bool is_acknowledged_by_peers(Incarnation& incarnation) {
-  const Membership& membership = incarnation.get_membership();
-  const std::vector<LinkFailure> failures = incarnation.get_messenger().get_link_failures();
-  const Duration silence = membership.get_view()->timeouts.silence;
-  size_t acknowledging_count = 1;  // This node.
-  size_t silent_count = 0;
-  for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
-    const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
-    // A witness that had dropped this node before its process ended still counts.
-    if (failure != failures.end() && failure->is_process_dead &&
-        failure->duration_before_refusal < silence) {
-      continue;
-    }
-    const bool is_silent = failure != failures.end() && failure->duration >= silence;
-    ++(is_silent ? silent_count : acknowledging_count);
-  }
-  return acknowledging_count > silent_count;
+bool is_disk_outage_likely(Incarnation& incarnation, TimePoint now) {
+  const WitnessCounts counts = count_witnesses(incarnation);
+  return counts.silent == 0 ||
+         (counts.has_majority() && now < incarnation.get_lease_expiry() + kMajorityTimeout);
 }
 
 Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation) {
@@ -72,7 +87,7 @@ Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation) {
   do {
     co_await sleep_for(loop, kLeasePollInterval);
   } while (loop.get_time() < incarnation.get_lease_expiry() ||
-           is_acknowledged_by_peers(incarnation));
+           count_witnesses(incarnation).has_majority());
   incarnation.record_failure(
       {ETIMEDOUT, "the node has lost its lease and its peers during a live upgrade"});
 }

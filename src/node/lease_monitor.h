@@ -10,11 +10,11 @@ namespace rollfs {
 Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueue& lease_extended);
 
 // A node without the disk cannot read the view, but the other members drop their links to it when
-// they evict it. True unless that has happened to half of a sample of the members. Meaningful once
-// monitor_lease() has seen a lease expiry for some seconds.
-bool is_acknowledged_by_peers(Incarnation& incarnation);
+// they evict it. True if no member of a sample is silent, or, for the first 30 s without a lease,
+// only a minority. Meaningful once monitor_lease() has seen a lease expiry for some seconds.
+bool is_disk_outage_likely(Incarnation& incarnation, TimePoint now);
 
-// Records a failure of `incarnation` once it has neither a lease nor acknowledging peers.
+// Records a failure of `incarnation` once it has neither a lease nor an acknowledging majority.
 Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation);
 
 }  // namespace rollfs

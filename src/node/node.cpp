@@ -293,7 +293,7 @@ class RejoiningNode final : public Node {
 
   [[nodiscard]] bool is_waiting_for_disk() override {
     return state_ == NodeState::kServing && get_time() >= get_lease_expiry() &&
-           is_acknowledged_by_peers(*incarnation_);
+           is_disk_outage_likely(*incarnation_, get_time());
   }
 
   [[nodiscard]] bool has_unreachable_node() override {
