@@ -13,6 +13,7 @@ record of the punch now outlives it, and still withholds READs. A page that has 
 s, is dropped after it. No test can delay a caller in the kernel for that long, and a load between those two moments can still see
 the zeros.
 
-**Cost:** By count: two worker jobs per punch, and other nodes wait for the return of the call.
+**Cost:** By count: two worker jobs per punch, and other nodes wait for the return of the call. Beside a
+loop of punches, readers were 20 to 150 times and the punches 10 times slower than in 1.3.0 (one run on saturated CPUs).
 
 **Test:** `regressions/mapping/write_only_punch_zeroes_newer_data.py`.

@@ -96,8 +96,9 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
     // The directory of a thread has map_files only directly below /proc.
     const std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id,
                                          mapping.begin_address, mapping.end_address);
-    mapping.is_shared_and_writable =
-        mapping.is_shared && (permissions.at(1) == 'w' || was_opened_for_writing(link));
+    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
+    mapping.allows_stores =
+        mapping.is_shared_and_writable || (mapping.is_shared && was_opened_for_writing(link));
     if (!is_on_device) {
       const CachedStatus file = identify_file(link, device);
       if (file.device != device) {
@@ -114,7 +115,7 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
 
 void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
   const auto is_writable = [&](const FileMapping& mapping) {
-    return mapping.inode_number == inode_number && mapping.is_shared_and_writable;
+    return mapping.inode_number == inode_number && mapping.allows_stores;
   };
   const std::string directory = fmt::format("/proc/{}", process_id);
   const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));

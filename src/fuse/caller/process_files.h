@@ -24,7 +24,8 @@ struct FileMapping {
   uint64_t begin_address = 0;
   uint64_t end_address = 0;
   bool is_shared = false;
-  bool is_shared_and_writable = false;  // Now, or before or after an mprotect().
+  bool is_shared_and_writable = false;
+  bool allows_stores = false;  // The same now, or before or after an mprotect().
   uint64_t file_offset = 0;
   RecordNumber inode_number = 0;
   std::string path;

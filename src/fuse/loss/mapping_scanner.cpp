@@ -31,7 +31,7 @@ std::map<RecordNumber, MappingScanner::ProcessList> find_mapping_processes(
       mappings = list_file_mappings(fmt::format("/proc/{}", use.process_id), device);
     }
     const auto is_writable = [&](const FileMapping& mapping) {
-      return mapping.inode_number == use.inode_number && mapping.is_shared_and_writable;
+      return mapping.inode_number == use.inode_number && mapping.allows_stores;
     };
     if (std::ranges::any_of(mappings, is_writable)) {
       process_ids->push_back(use.process_id);
