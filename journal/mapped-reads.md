@@ -28,7 +28,7 @@ descriptor of the file into a pipe, which holds them by reference. `tee` shows t
 | A page that is still cached changes by ordinary stores | `cachestat` shows it as dirty, and it is released until its next write-back |
 | The reader's next fault reads the dropped offsets ahead, and those pages would show old data after the read | Readahead of a watched offset fails, up to 16 times. Failing it only once per invalidation still gave `EIO` for up to 18% of the reads |
 | Readahead of one page equals the READ of a fault, which must not fail | A page just behind the last fault is served and dropped again. Without that, 2 to 4% of the reads gave `EIO` |
-| No event ends a pin | Pages are released after 60 s in which no READ was stalled, or beyond 64 MiB. Those below 5 s then fall back to `DroppedPageMonitor`, as do all at a live upgrade |
+| No event ends a pin | Pages are released beyond 64 MiB, [unless a call is blocked on them](bugs/slow_read_into_mapping_lost.md). Those below 5 s then fall back to `DroppedPageMonitor`, as do all at a live upgrade |
 
 The cost on Linux 7.3, with two nodes on a machine with a load average of about 50, one run each:
 

@@ -1,6 +1,7 @@
 #include "fuse/mapping/dropped_page_monitor.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "base/probe.h"
 #include "fuse/caller/file_transfers.h"
 #include "fuse/caller/process_files.h"
+#include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
 #include "runtime/worker_call.h"
 
@@ -41,30 +43,64 @@ bool is_fuse_device(pid_t thread_id, dev_t device) {
 }
 
 // FOPEN_DIRECT_IO pins the buffer without O_DIRECT.
-bool is_reading_from_other_mount(pid_t thread_id, dev_t own_device,
-                                 const std::vector<FileMapping>& mappings) {
-  const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-  if (!call) {
-    return false;
-  }
-  const Path link = fmt::format("/proc/{}/fd/{}", thread_id, call->arguments[0]);
+PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, dev_t own_device,
+                               const std::vector<FileMapping>& mappings) {
+  const Path link = fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]);
   const CachedStatus source = get_cached_status(link);
   if (source.device == 0 || source.device == own_device ||
       (!is_fuse_device(thread_id, source.device) &&
        !allows_direct_reads(thread_id, link, own_device))) {
-    return false;
+    return {};
   }
-  const auto is_mapped = [&](const iovec& buffer) {
-    const auto address = reinterpret_cast<uint64_t>(buffer.iov_base);
-    return std::ranges::any_of(mappings, [&](const FileMapping& mapping) {
-      return address < mapping.end_address && mapping.begin_address < address + buffer.iov_len;
-    });
-  };
-  return std::ranges::any_of(list_file_transfers({thread_id, source.device, source.inode_number},
-                                                 TransferDirection::kRead),
-                             [&](const FileTransfer& transfer) {
-                               return std::ranges::any_of(transfer.buffers, is_mapped);
-                             });
+  PinnedRanges ranges;
+  for (const FileTransfer& transfer : list_file_transfers(
+           {thread_id, source.device, source.inode_number}, TransferDirection::kRead)) {
+    for (const iovec& buffer : transfer.buffers) {
+      const auto address = reinterpret_cast<uint64_t>(buffer.iov_base);
+      for (const FileMapping& mapping : mappings) {
+        const uint64_t begin = std::max(address, mapping.begin_address);
+        const uint64_t end = std::min(address + buffer.iov_len, mapping.end_address);
+        if (const uint64_t offset = mapping.file_offset + begin - mapping.begin_address;
+            begin < end) {
+          ranges.emplace(mapping.inode_number, FileRange{offset, offset + end - begin});
+        }
+      }
+    }
+  }
+  return ranges;
+}
+
+// `mappings` are those of the process. The buffer of process_vm_writev() is in another one.
+std::optional<PinnedRanges> list_pinned_ranges(const std::vector<Path>& threads, dev_t device,
+                                               const std::vector<FileMapping>& mappings) {
+  PinnedRanges ranges;
+  for (const Path& thread : threads) {
+    const pid_t thread_id = std::stoi(thread.filename());
+    const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
+    if (call && call->number == SYS_process_vm_writev) {
+      return std::nullopt;
+    }
+    if (call && !mappings.empty()) {
+      ranges.merge(list_read_buffers(thread_id, *call, device, mappings));
+    }
+  }
+  return ranges;
+}
+
+std::optional<PinnedRanges> scan_pinned_ranges(dev_t device) {
+  PinnedRanges ranges;
+  for (const pid_t process_id : list_processes()) {
+    const Path directory = Path("/proc") / std::to_string(process_id);
+    std::vector<FileMapping> mappings = list_file_mappings(directory, device);
+    std::erase_if(mappings, std::not_fn(&FileMapping::is_shared_and_writable));
+    std::optional<PinnedRanges> found =
+        list_pinned_ranges(list_proc_directory(directory / "task"), device, mappings);
+    if (!found) {
+      return std::nullopt;
+    }
+    ranges.merge(*found);
+  }
+  return ranges;
 }
 
 // A read can end before any inspection of its thread, and an asynchronous one has no thread. Its
@@ -80,16 +116,12 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
   std::erase_if(mappings, [&](const FileMapping& mapping) {
     return mapping.inode_number != inode_number || !mapping.is_shared_and_writable;
   });
-  const auto is_reading = [&](const Path& thread) {
-    return is_reading_from_other_mount(std::stoi(thread.filename()), device, mappings);
-  };
   const auto is_direct = [&](const Path& link) {
     return allows_direct_reads(process_id, link, device);
   };
-  return !mappings.empty() &&
-                 (std::ranges::any_of(threads, is_reading) ||
-                  (read_storage_counter(process_id) != first_counter &&
-                   std::ranges::any_of(list_proc_directory(directory / "fd"), is_direct)))
+  return list_pinned_ranges(threads, device, mappings) != PinnedRanges() ||
+                 (!mappings.empty() && read_storage_counter(process_id) != first_counter &&
+                  std::ranges::any_of(list_proc_directory(directory / "fd"), is_direct))
              ? ProcessUse::kDirectReader
              : ProcessUse::kHarmless;
 }
@@ -172,6 +204,10 @@ void DroppedPageMonitor::report_possible_loss(InodeId id, std::string_view reaso
                 id.number, reason);
     errors_.record_possible_loss(id);
   }
+}
+
+Task<std::optional<PinnedRanges>> DroppedPageMonitor::find_pinned_ranges() {
+  return call_on_worker(workers_, std::bind_front(scan_pinned_ranges, device_number_));
 }
 
 Task<> DroppedPageMonitor::wait_for_scans(KernelInodeId inode) {

@@ -8,6 +8,9 @@
 
 namespace rollfs {
 
+// By inode number, the parts of mapped files that are in the buffer of a blocked call.
+using PinnedRanges = std::multimap<RecordNumber, FileRange>;
+
 // Covers the pages that PageWatcher does not watch. MappedReadWriter cannot save the data of a
 // caller that the daemon may not trace, nor that of a direct read from another filesystem, which
 // sends no request. Such a read can lose data only if a page that it has dirtied by pinning it is
@@ -40,6 +43,9 @@ class DroppedPageMonitor {
   // A READ is being answered whose buffer may be in a mapping of `inode`.
   void record_unlocated_read(KernelInodeId inode);
   void report_possible_loss(InodeId id, std::string_view reason);
+
+  // Searches all processes. Yields nothing if a blocked call can have pinned any page.
+  Task<std::optional<PinnedRanges>> find_pinned_ranges();
 
   // True while the processes that map `inode` are searched for direct reads.
   [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode); }

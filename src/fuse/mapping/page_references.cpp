@@ -50,6 +50,11 @@ std::optional<PageReference> PageReferences::add_pages(const PagePipe& source, s
   return PageReference{std::move(pipe), std::exchange(last_size_, last_size_ + size)};
 }
 
+void PageReferences::inherit_pipe(const std::shared_ptr<const PagePipe>& pipe) {
+  pipes_.push_back(pipe);
+  last_page_count_ = PagePipe::kCapacity;
+}
+
 bool PageReferences::open_cursor() {
   if (!cursor_ || !null_device_.is_valid()) {
     cursor_ = PagePipe::create();

@@ -31,6 +31,8 @@ class PageReferences {
  public:
   // Moves `page_count` pages with `size` bytes from `source`, and returns the first of them.
   std::optional<PageReference> add_pages(const PagePipe& source, size_t page_count, size_t size);
+  // Counts a pipe of the previous daemon. It receives no page.
+  void inherit_pipe(const std::shared_ptr<const PagePipe>& pipe);
   // Is fastest in the order in which the pages were added. Returns false if a system call fails.
   bool read_page(const PageReference& page, MutableByteSpan content);
   // Drops the references that read_page() has made.

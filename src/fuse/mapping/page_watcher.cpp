@@ -14,7 +14,7 @@ constexpr Duration kTickInterval = 1s;
 // These are ages in ticks. A page that is released below `kMinAge` counts as unwatched.
 constexpr uint64_t kMaxPollingAge = 2;  // Older pages are compared once per tick.
 constexpr uint64_t kMinAge = 5;
-constexpr uint64_t kMaxAge = 60;
+constexpr Duration kExcessScanInterval = 2s;
 constexpr Duration kScanTimeout = 1s;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr int kPollIntervalFactor = 20;  // Limits the polls to 5% of the event loop.
@@ -142,11 +142,65 @@ Task<> PageWatcher::watch_write_backs() {
       write_backs_.pop_front();
     }
     if (const auto oldest = references_.take_excess_pipe(kMaxPipeCount)) {
-      for (const auto& entry : files_) {
-        release_pages(entry.first, [&](const Page& page) { return page.reference.pipe == oldest; });
-      }
+      evict_pipe(oldest);
     }
   }
+}
+
+// A scan takes too long for young pages, which arrive at the speed of the disk.
+void PageWatcher::evict_pipe(const std::shared_ptr<const PagePipe>& pipe) {
+  std::erase_if(excess_pipes_, [](const auto& entry) { return entry.expired(); });
+  std::shared_ptr<const PagePipe> oldest;
+  if (excess_pipes_.size() >= kMaxPipeCount) {
+    oldest = excess_pipes_.front().lock();
+    excess_pipes_.pop_front();
+  }
+  excess_pipes_.push_back(pipe);
+  for (auto& [inode, file] : files_) {
+    bool has_oldest_page = false;
+    for (auto& [number, page] : file.pages) {
+      page.is_excess |= page.reference.pipe == pipe;
+      has_oldest_page |= page.reference.pipe == oldest;
+    }
+    release_pages(inode, [&](const Page& page) {
+      return page.reference.pipe == oldest || (page.is_excess && tick_ - page.tick < kMinAge);
+    });
+    if (has_oldest_page) {
+      services_.monitor.record_unwatched_page(inode);
+    }
+  }
+}
+
+// A call that has ended before the scan has also filled its pages, which their release compares.
+Task<> PageWatcher::release_excess_pages() {
+  std::map<KernelInodeId, std::vector<PageNumber>> excess_pages;
+  for (const auto& [inode, file] : files_) {
+    if (auto numbers = file.list_pages(&Page::is_excess); !numbers.empty()) {
+      excess_pages.emplace(inode, std::move(numbers));
+    }
+  }
+  if (excess_pages.empty()) {
+    co_return;
+  }
+  const std::optional<PinnedRanges> pinned = co_await services_.monitor.find_pinned_ranges();
+  for (const auto& [inode, numbers] : excess_pages) {
+    if (!pinned || !files_.contains(inode)) {
+      continue;
+    }
+    const auto ranges = pinned->equal_range(services_.table.get_inode(inode).id.number);
+    std::set<const Page*> unpinned_pages;
+    for (const auto& [number, page] : files_.at(inode).pages) {
+      const auto overlaps_page = [&](const auto& entry) {
+        return entry.second.begin < page.get_range().end && page.offset < entry.second.end;
+      };
+      if (std::ranges::binary_search(numbers, number) &&
+          std::none_of(ranges.first, ranges.second, overlaps_page)) {
+        unpinned_pages.insert(&page);
+      }
+    }
+    release_pages(inode, [&](const Page& page) { return unpinned_pages.contains(&page); });
+  }
+  co_await sleep_for(services_.loop, kExcessScanInterval);
 }
 
 // Advances `reference` past the pages of the write-back `request`.
@@ -264,6 +318,9 @@ Task<> PageWatcher::poll_pages() {
           });
       tick_ += is_stalled ? 0 : 1;
       tick_time = loop.get_time();
+      if (excess_scan_.get_task_count() == 0) {
+        excess_scan_.spawn(release_excess_pages());
+      }
     }
     const auto start_time = std::chrono::steady_clock::now();
     bool has_polled_pages = false;
@@ -272,7 +329,6 @@ Task<> PageWatcher::poll_pages() {
           [&](const Page& page) { return is_tick || tick_ - page.tick < kMaxPollingAge; });
       has_polled_pages |= !numbers.empty();
       check_pages(inode, numbers);
-      release_pages(inode, [&](const Page& page) { return tick_ - page.tick > kMaxAge; });
     }
     interval = std::max<Duration>(
         kMinPollInterval, (std::chrono::steady_clock::now() - start_time) * kPollIntervalFactor);

@@ -16,8 +16,8 @@ namespace rollfs {
 // that differ in a dropped page are from a read, whatever its caller and its source, and are
 // *merged* into the file. See journal/mapped-reads.md.
 //
-// Nothing shows the end of a pin, so the references are limited by age and by memory.
-// DroppedPageMonitor covers the pages that get no reference, or lose it early.
+// Nothing shows the end of a pin, so a reference lasts until the file has no writable mapping left,
+// or exceeds the limit on memory. DroppedPageMonitor covers the pages that get none, or lose it.
 class PageWatcher {
  public:
   struct Dependencies {
@@ -81,6 +81,7 @@ class PageWatcher {
     uint64_t tick = 0;  // `tick_` at the write-back.
     std::vector<FileRange> ignored_ranges;
     uint32_t refusal_count = 0;
+    bool is_excess = false;  // To be released unless a blocked call can have pinned it.
   };
 
   // Holds one lookup count.
@@ -118,6 +119,8 @@ class PageWatcher {
   Task<> watch_write_backs();
   void add_pages(const Request& request, std::optional<PageReference>& reference);
   void release_pages(KernelInodeId inode, const std::function<bool(const Page&)>& predicate);
+  void evict_pipe(const std::shared_ptr<const PagePipe>& pipe);
+  Task<> release_excess_pages();
   Task<> finish_tasks();
   void erase_empty_files();
   Task<> poll_pages();
@@ -144,6 +147,7 @@ class PageWatcher {
   Filesystem* filesystem_ = nullptr;
   std::deque<Request> write_backs_;
   PageReferences references_;
+  std::deque<std::weak_ptr<const PagePipe>> excess_pipes_;  // The oldest one first.
   std::map<KernelInodeId, File> files_;
   PageNumber last_number_ = 0;
   uint64_t tick_ = 0;  // Counts the seconds without a stalled READ.
@@ -153,6 +157,7 @@ class PageWatcher {
   TaskScope merges_{services_.loop};
   TaskScope tasks_{services_.loop};
   TaskScope poller_{services_.loop};
+  TaskScope excess_scan_{services_.loop};
 };
 
 }  // namespace rollfs

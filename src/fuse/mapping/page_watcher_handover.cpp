@@ -15,6 +15,7 @@ Task<> PageWatcher::prepare_handover() {
 void PageWatcher::set_suspended(bool is_suspended) {
   if (is_suspended) {
     poller_.cancel_all();
+    excess_scan_.cancel_all();
   } else if (has_pages() && poller_.get_task_count() == 0) {
     poller_.spawn(poll_pages());
   }
@@ -56,6 +57,7 @@ void PageWatcher::restore_state(SnapshotReader& reader) {
       const auto pipe_index = reader.read<size_t>();
       if (pipe_index == pipes.size()) {
         pipes.push_back(std::make_shared<PagePipe>(PagePipe{reader.read_descriptor()}));
+        references_.inherit_pipe(pipes.back());
       }
       const auto is_inside_page = [&](FileRange range) {
         return page.offset <= range.begin && range.begin < range.end &&
