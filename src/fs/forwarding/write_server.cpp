@@ -251,7 +251,7 @@ Task<> WriteServer::apply_batch(LockedInode inode, Batch batch) {
   count_probe("fs.forwarded_batch");
   const VersionedSize size = SizeExchange::get_size(*inode);
   std::optional<SizeChange> change = services_.files.get_sizes().record_change(inode, old_size);
-  co_await update_own_kernel(std::move(inode), old_size);
+  co_await update_own_kernel(std::move(inode));
 
   const auto [position, is_new] = replies_.try_emplace(id);
   Replies& replies = position->second;
@@ -300,7 +300,7 @@ Task<> WriteServer::answer_writes(InodeId id) {
   replies_.erase(id);
 }
 
-Task<> WriteServer::update_own_kernel(LockedInode inode, uint64_t old_size) {
+Task<> WriteServer::update_own_kernel(LockedInode inode) {
   SizeExchange& sizes = services_.files.get_sizes();
   const InodeId id = inode->get_id();
   const VersionedSize size = SizeExchange::get_size(*inode);
@@ -313,8 +313,7 @@ Task<> WriteServer::update_own_kernel(LockedInode inode, uint64_t old_size) {
   inode = {};  // The write-back of a dirty page may need the lock.
   if (is_referenced) {
     co_await volume_.kernel_cache.invalidate_pages(id);
-  }
-  if (is_referenced && size.size != old_size) {
+    // Also without a change of the size: the local call that has set it may not have returned.
     co_await volume_.kernel_cache.update_size(id, sizes.find_latest_size(id).value_or(latest_size),
                                               /*may_have_shrunk=*/false);
   }

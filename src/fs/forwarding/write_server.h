@@ -64,7 +64,7 @@ class WriteServer {
   Task<> serve_file(InodeId id);
   Task<> apply_batch(LockedInode inode, Batch batch);
   Task<> answer_writes(InodeId id);
-  Task<> update_own_kernel(LockedInode inode, uint64_t old_size);
+  Task<> update_own_kernel(LockedInode inode);
   Task<size_t> stage_batch(Inode& inode, Batch& batch);
   Task<Result<>> stage_run(Inode& inode, std::span<PendingWrite> run, ReceiptFile& receipts,
                            Inode& receipt_inode);

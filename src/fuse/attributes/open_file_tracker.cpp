@@ -189,7 +189,7 @@ Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_
   return and_then(filesystem_->watch_size(table_.get_inode(inode).id),
                   [this, inode, may_have_shrunk](std::optional<uint64_t> size) -> Task<Result<>> {
                     const CachedSize& cached = sizes_.get_state(inode);
-                    if (!size || (cached.get_final_min_size() >= *size &&
+                    if (!size || (cached.get_bounds().min >= *size &&
                                   (!may_have_shrunk || cached.get_bounds().max <= *size))) {
                       return Result<>();
                     }
@@ -425,7 +425,7 @@ Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shr
   sizes_.change_state(inode, [&](CachedSize& state) {
     if (may_have_shrunk) {
       state.reset_goals(size);
-    } else if (size > state.get_final_min_size()) {
+    } else if (size > state.get_bounds().min) {
       state.raise_to(size);
     }
   });
