@@ -7,12 +7,9 @@
 
 **Cause.** The kernel withholds write-backs until the truncation is answered.
 
-**Fix.** None; no attempt was built. `fuse_flush_writepages` (`fs/fuse/file.c`) sends nothing while
-`fuse_do_setattr` waits for the reply, so the write-backs need one. Success would change the frozen volume, and
-an error would fail a correct job to shorten a wait. Releasing the lock without the stores gives stale reads.
-`FUSE_NOTIFY_RETRIEVE` could copy the pages, but only a blocked thread for each dirty page would stop further
-stores. Serving no writable page during a freeze would block loads instead. The wait ends at the thaw or the timeout of the freeze.
+**Fix.** A frozen node [serves no page that a store can reach](frozen_volume_copy_is_inconsistent.md), so the file has no dirty page.
+The write-backs cannot precede the truncation: `fuse_flush_writepages` (`fs/fuse/file.c`) sends nothing while `fuse_do_setattr` waits for the reply.
 
-**Cost.** None.
+**Cost.** Loads from a writable mapping wait for the thaw.
 
-**Test.** `known_issues/frozen_truncation_blocks_reads.py`.
+**Test.** `regressions/backup/frozen_truncation_blocks_reads.py`. A child now makes the store, since that waits.

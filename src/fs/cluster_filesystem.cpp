@@ -454,6 +454,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void record_writable_close(InodeId id) override { seals_.start_sealing(id); }
 
+  [[nodiscard]] bool may_seal_at_close(InodeId id) const override {
+    return seals_.may_seal_at_close(id);
+  }
+
   void record_close(InodeId id) override {
     open_files_.record_close(id);
     files_.get_deferred_writes().handle_last_close(id);
@@ -677,6 +681,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag) override {
     return losses_.withdraw_write_intent(id, mount_tag, IntentKind::kMapping);
+  }
+
+  Task<Result<>> block_reads_after_loss(InodeId id) override {
+    return losses_.block_reads_after_loss(id);
   }
 
   Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time) override {

@@ -274,6 +274,8 @@ class KernelCache {
   virtual Task<> drop_clean_pages(InodeId /*id*/) { return {}; }
   // Another node waits for a pinned file. Starts to make Filesystem::unpin_file() possible.
   virtual void recall_file(InodeId /*id*/) {}
+  // Returns when the present writable pages are dropped, and their stores are durable or lost.
+  virtual Task<> flush_stores() { return {}; }
   // Returns when no cached name resolves to `id`, which another node may then rename or remove.
   // Does not cover the names that revoke_entries() does.
   virtual Task<> revoke_name(InodeId id) = 0;
@@ -412,6 +414,8 @@ class Filesystem {
   virtual void record_close(InodeId /*id*/) {}
   // Follows the close of the last writable descriptor of the file on this node.
   virtual void record_writable_close(InodeId /*id*/) {}
+  // False if that call would not seal the file.
+  [[nodiscard]] virtual bool may_seal_at_close(InodeId /*id*/) const { return false; }
   // Precedes the reply to each close. After true, that reply must follow finish_close().
   [[nodiscard]] virtual bool prepare_close(InodeId /*id*/) { return false; }
   // Commits the deferred changes. If the new file was taken for a scratch file, makes other nodes
@@ -523,6 +527,8 @@ class Filesystem {
                                           std::optional<Timestamp> /*failure_time*/) {
     co_return {};
   }
+  // While such a loss lasts, turns it into one of deferred data from offset 0. Needs format 2.
+  virtual Task<Result<>> block_reads_after_loss(InodeId /*id*/) { co_return {}; }
   virtual Task<Result<>> acknowledge_data_loss(InodeId /*id*/) { co_return {}; }
   virtual Task<Result<LostFileState>> inspect_lost_file(InodeId /*id*/) {
     co_return LostFileState::kIncomplete;

@@ -44,6 +44,16 @@ uint64_t count_unreserved_holes(const Inode& inode, const BlockLayout& layout) {
          (inode.hole_reservation ? inode.hole_reservation->count_reserved(layout) : 0);
 }
 
+Reservation take_reserved_copies(const Inode& inode, uint64_t begin, uint64_t end) {
+  return inode.copy_reservation ? inode.copy_reservation->take_holes({.holes = {{begin, end}}})
+                                : Reservation();
+}
+
+uint64_t count_reserved_copies(const Inode& inode, uint64_t begin, uint64_t end) {
+  return inode.copy_reservation ? inode.copy_reservation->count_reserved({.holes = {{begin, end}}})
+                                : 0;
+}
+
 bool has_withheld_unwritten_block(const BlockPool& pool, const Inode& inode, uint64_t begin,
                                   uint64_t end) {
   return std::ranges::any_of(inode.extents.find(begin, end), [&](const Extent& extent) {
@@ -83,31 +93,52 @@ Task<Result<>> FileData::reserve_blocks(Inode& inode, uint64_t begin, uint64_t e
   }
   if (!inode.hole_reservation) {
     inode.hole_reservation = std::make_shared<HoleReservation>();
+    inode.copy_reservation = std::make_shared<HoleReservation>();
   }
-  HoleReservation& reserved = *inode.hole_reservation;
+  const uint64_t mapped_count = inode.get_fields().block_count;
+  const BlockLayout retained = list_retained_blocks(inode, begin, end);
+  HoleReservation& holes = *inode.hole_reservation;
+  HoleReservation& copies = *inode.copy_reservation;
   // release_blocks() can run during the waits.
   const uint64_t growth_count = count_unreserved_holes(inode, layout);
   QuotaReservation quota = CO_TRY(co_await quotas_.reserve(make_block_charge(inode, growth_count)));
   Reservation reservation;
-  const uint64_t mapped_count = inode.get_fields().block_count;
-  reserved.release_nodes(inode.extents, mapped_count);
-  while (reservation.get_count() < reserved.count_missing(layout, mapped_count)) {
-    reservation.merge(CO_TRY(co_await space_.reserve(
-        reserved.count_missing(layout, mapped_count) - reservation.get_count(),
-        SpacePriority::kGrowth)));
+  holes.release_nodes(inode.extents, mapped_count);
+  copies.release_nodes(inode.extents, mapped_count);
+  const auto count_missing = [&] {
+    return holes.count_missing(layout, mapped_count) + copies.count_missing(retained, mapped_count);
+  };
+  while (reservation.get_count() < count_missing()) {
+    reservation.merge(CO_TRY(co_await space_.reserve(count_missing() - reservation.get_count(),
+                                                     SpacePriority::kGrowth)));
   }
   quota = {};
   if (count_unreserved_holes(inode, layout) > growth_count) {
     reservation = {};
     co_return co_await reserve_blocks(inode, begin, end);
   }
-  reserved.add_holes(layout, mapped_count, std::move(reservation));
+  copies.add_holes(retained, mapped_count,
+                   reservation.split_off(copies.count_missing(retained, mapped_count)));
+  holes.add_holes(layout, mapped_count, std::move(reservation));
   update_dirty_reservation(inode);
   co_return {};
 }
 
+BlockLayout FileData::list_retained_blocks(const Inode& inode, uint64_t begin, uint64_t end) const {
+  BlockLayout layout;
+  for (const Extent& extent : inode.extents.find(begin, end)) {
+    if (inode.is_retained(extent) || (volume_.is_preparing_snapshot && !extent.is_unwritten)) {
+      const Extent part = extent.clip_to(begin, end);
+      layout.holes.push_back({part.key, part.get_end()});
+      layout.hole_count += part.length;
+    }
+  }
+  return layout;
+}
+
 void FileData::release_blocks(Inode& inode, uint64_t begin, uint64_t end) {
   take_reserved_holes(inode, {.holes = {{begin, end}}});
+  take_reserved_copies(inode, begin, end);
   update_dirty_reservation(inode);
 }
 
@@ -202,9 +233,11 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
   QuotaReservation quota =
       CO_TRY(co_await quotas_.reserve(make_block_charge(inode, growth_count - admitted_count)));
 
+  const uint64_t reserved_copy_count =
+      std::min(layout.written_count, count_reserved_copies(inode, first_block, end_block));
   Result<Reservation> result = make_error(ENOSPC);
   if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
-    result = co_await space_.reserve(growth_count + layout.written_count +
+    result = co_await space_.reserve(growth_count + layout.written_count - reserved_copy_count +
                                          (options.replaces_unwritten ? layout.unwritten_count : 0),
                                      priority);
   }
@@ -227,7 +260,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite,
                                   deadline);
   }
-  if (result && count_unreserved_holes(inode, layout) > growth_count) {
+  if (result && (count_unreserved_holes(inode, layout) > growth_count ||
+                 count_reserved_copies(inode, first_block, end_block) < reserved_copy_count)) {
     result = Reservation();  // release_blocks() has run during the wait.
     quota = {};
     co_return co_await put_blocks(inode, first_block, std::move(data), priority, overwrite,
@@ -239,6 +273,7 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
     co_return make_error(ETIMEDOUT);
   }
   reservation.merge(take_reserved_holes(inode, layout));
+  reservation.merge(take_reserved_copies(inode, first_block, end_block));
   if (stays_in_cache) {
     insert_dirty_blocks(inode, first_block, std::move(data), std::move(reservation));
   } else {

@@ -399,7 +399,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   const uint64_t first_block = offset / kBlockSize;
   Result<> result =
       co_await put_blocks(inode, first_block, blocks, SpacePriority::kGrowth, overwrite, deadline);
-  // A store has been executed already, and its block can have been retained since reserve_range().
+  // A store has been executed already. Its reservation lacks the admission of the transaction.
   if (!result && result.error().code == ENOSPC && options.is_store &&
       !volume_.snapshots.epochs.empty()) {
     count_probe("fs.retained_store_used_reserve");
@@ -455,8 +455,10 @@ void FileData::update_dirty_reservation(Inode& inode) {
   inode.dirty_reservation.shrink_to(inode.data.get_dirty_block_count() +
                                     count_write_back_nodes(inode, volume_.superblock));
   if (inode.hole_reservation) {
-    inode.hole_reservation->release_nodes(inode.extents, inode.get_fields().block_count);
-    reserved_hole_count_ += inode.hole_reservation->take_count_change();
+    for (HoleReservation* reserved : {inode.hole_reservation.get(), inode.copy_reservation.get()}) {
+      reserved->release_nodes(inode.extents, inode.get_fields().block_count);
+      reserved_hole_count_ += reserved->take_count_change();
+    }
   }
   const uint64_t count = cache_.get_dirty_block_count() + reserved_hole_count_;
   if (table_.get_header().cached_block_count != count) {

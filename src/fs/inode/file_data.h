@@ -96,10 +96,14 @@ class FileData : private LockHooks {
                                  std::optional<InPlaceOverwrite>* overwrite = nullptr,
                                  std::optional<TimePoint> deadline = {});
   Task<Result<>> finish_overwrite(Inode& inode, InPlaceOverwrite overwrite);
-  // Sets blocks aside, in memory, for the holes among the file blocks [begin, end). Until
-  // release_blocks(), which must precede the loss of the lock, write() to them has no ENOSPC.
+  // Sets blocks aside, in memory, for the holes and the retained blocks among the file blocks
+  // [begin, end). Until release_blocks(), which must precede the loss of the lock, a store to them
+  // has no ENOSPC.
   Task<Result<>> reserve_blocks(Inode& inode, uint64_t begin, uint64_t end);
   void release_blocks(Inode& inode, uint64_t begin, uint64_t end);  // Needs no guard.
+  // Returns, as holes, the loaded blocks [begin, end) that a snapshot retains or is about to.
+  [[nodiscard]] BlockLayout list_retained_blocks(const Inode& inode, uint64_t begin,
+                                                 uint64_t end) const;
   // Sets the size in its last step, so the caller can change other fields atomically with it. The
   // caller then passes the result to try_finish_truncation().
   Task<Result<InPlaceOverwrite>> resize(Inode& inode, uint64_t size);

@@ -125,12 +125,8 @@ Task<Result<bool>> FileData::reserve_range(InodeId id, uint64_t offset, uint64_t
     } else if (!inode->get_fields().has_unfinished_hole() &&
                !volume_.superblock.has_shared_blocks) {
       CO_TRY(co_await inode->extents.load(begin, end));
-      const bool has_holes = inspect_blocks(inode->extents, begin, end).hole_count > 0;
-      // The reserve of the groups covers only the retained pages that are writable already.
-      if (const uint64_t count = inode->count_retained_blocks(begin, end); count > 0) {
-        CO_TRY(co_await space_.reserve(count, SpacePriority::kGrowth));
-      }
-      if (!has_holes) {
+      if (inspect_blocks(inode->extents, begin, end).hole_count == 0 &&
+          list_retained_blocks(*inode, begin, end).hole_count == 0) {
         co_return false;
       }
     }

@@ -144,6 +144,8 @@ class Inode : public Serializable {
   SequentialRead sequential_read;
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
+  // The same for the blocks that a snapshot retains. It treats them as holes, without a quota.
+  std::shared_ptr<HoleReservation> copy_reservation;
   std::optional<MappingIntent> own_write_intent;
   // The last transaction that made written blocks unwritten. Until it has settled, a replay can
   // need their content.

@@ -1,5 +1,6 @@
 #include "fs/operations/data_loss_operations.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "runtime/continuation.h"
 
@@ -64,6 +65,21 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
   }
   co_return {};
+}
+
+Task<Result<>> DataLossOperations::block_reads_after_loss(InodeId id) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const InodeFields& fields = inode->get_fields();
+  if (!volume_.has_format_2() || !inode->has_unreported_loss() || fields.link_count == 0 ||
+      fields.size == 0 || fields.owners != SharedMemoryOwners{}) {
+    co_return {};
+  }
+  log_warning("reads of inode {} now fail: its writer has exited without noticing lost stores",
+              id.number);
+  CO_TRY(co_await space_.wait_for_admission(SpacePriority::kReclaim));
+  inode->protect_data();
+  inode->set_lost_offset(0);
+  co_return co_await commit_state(*inode, DataLoss::kUnreported);
 }
 
 Task<Result<>> DataLossOperations::acknowledge_data_loss(InodeId id) {

@@ -38,6 +38,7 @@ Task<Result<>> SnapshotParticipant::drain_changes(SnapshotRequest request) {
 }
 
 Task<Result<>> SnapshotParticipant::store_cached_changes() {
+  co_await volume_.kernel_cache.flush_stores();  // Those pages have no space for a copy.
   CO_TRY(co_await services_.pending_names.insert_all_names());
   CO_TRY(co_await services_.times.publish_own_changes());
   co_return co_await services_.files.get_deferred_writes().commit_all_files();
@@ -77,10 +78,12 @@ Result<> SnapshotParticipant::enter_epoch(SnapshotRequest request) {
 
 Task<Result<>> SnapshotParticipant::write_checkpoint(SnapshotRequest request) {
   if (entered_snapshot_ != request.snapshot) {
-    return make_error(EAGAIN, "its daemon has been replaced");
+    co_return make_error(EAGAIN, "its daemon has been replaced");
   }
   end_attempt(request.snapshot);
-  return volume_.log.checkpoint();
+  // A write-back since the drain has used the space that its page needs again.
+  co_await volume_.kernel_cache.flush_stores();
+  co_return co_await volume_.log.checkpoint();
 }
 
 Result<> SnapshotParticipant::advance_attempt(SnapshotRequest request) {

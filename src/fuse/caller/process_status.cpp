@@ -30,6 +30,13 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
   return std::nullopt;
 }
 
+// exit_mm() precedes exit_files(). The last field of `stat` is the exit code.
+bool is_exiting_successfully(uint32_t thread_id) {
+  const std::string status = read_thread_status(thread_id);
+  return !status.empty() && status.find("\nVmSize:") == std::string::npos &&
+         read_thread_file(thread_id, "stat").ends_with(" 0\n");
+}
+
 std::vector<pid_t> list_processes() {
   std::vector<pid_t> process_ids;
   for (const std::filesystem::path& directory : list_proc_directory("/proc")) {

@@ -21,6 +21,10 @@ bool sees_all_processes();
 // Returns nothing if the thread is not visible. Takes no lock that a blocked caller can hold.
 std::optional<ProcessIds> read_process_ids(pid_t thread_id);
 
+// True if the thread is closing its files in an exit whose status is 0 or not visible. Takes no
+// lock that a blocked caller can hold.
+bool is_exiting_successfully(uint32_t thread_id);
+
 std::vector<pid_t> list_processes();
 std::vector<pid_t> list_child_processes(pid_t process_id);
 

@@ -201,6 +201,9 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     CO_TRY(co_await (request.worker_job ? flush_file(inode) : commit_stores(inode)));
   }
   co_await services_.writer.wait_for_inode(inode);
+  if (request.header.opcode == FUSE_FLUSH && may_ignore_loss(request)) {
+    CO_TRY(co_await mark_ignored_loss(request));
+  }
   co_return services_.errors.check_request(request);
 }
 
@@ -253,6 +256,7 @@ Task<> WritablePages::begin_change(KernelInodeId inode, std::optional<ChangeGuar
 
 Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& access) {
   const KernelInodeId inode = request.header.nodeid;
+  const bool ignores_freeze = must_wait_for_thaw(inode) && co_await wait_for_thaw(request, access);
   if (!access.file_) {
     if (!has_writable_descriptor(inode) && !files_.contains(inode)) {
       co_return {};
@@ -265,6 +269,9 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
   std::shared_ptr<HolePunch> awaited_punch;
   while (true) {
     co_await wait_for_admission(access);
+    if (!ignores_freeze && must_wait_for_thaw(inode)) {
+      co_return co_await prepare_page_read(request, access);
+    }
     if (file.may_discard_pages(range) &&
         std::exchange(awaited_punch, file.hole_punch) != file.hole_punch) {
       CO_TRY(co_await wait_for_hole_punch(file, range, request.header.pid));
@@ -283,7 +290,7 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
                            "a descriptor from before the rejoin could store to the sealed file");
     }
     if (filesystem_->has_abandoned_transaction(id)) {
-      CO_TRY(co_await recover_shared_memory(file));
+      CO_TRY(co_await recover_shared_memory(inode));
       continue;
     }
     access.pinned_version_ = version;
@@ -320,18 +327,45 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
   }
 }
 
-Task<bool> WritablePages::is_copy_of_unmapped_file(const Request& request) {
-  // The scan can wait for an mmap() that waits for the pages of `request`.
+// The scan can wait for an mmap() that waits for the pages of a READ.
+Task<bool> WritablePages::run_process_scan(std::function<bool()> scan) const {
   constexpr Duration kScanTimeout = 5s;
-  const auto is_unmapped = std::make_shared<bool>(false);
-  const std::shared_ptr<WorkerThreads::Job> scan = services_.workers.start_job(
-      [is_unmapped, thread_id = request.header.pid, device = services_.device_number,
-       number = services_.table.get_inode(request.header.nodeid).id.number] {
-        const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
-        *is_unmapped =
-            call && uses_kernel_buffers(*call) && !may_be_mapped_by_any_process(device, number);
+  const auto result = std::make_shared<bool>(false);
+  const std::shared_ptr<WorkerThreads::Job> job =
+      services_.workers.start_job([result, function = std::move(scan)] { *result = function(); });
+  co_return co_await job->wait_until(services_.loop.get_time() + kScanTimeout) && *result;
+}
+
+Task<bool> WritablePages::is_copy_of_unmapped_file(const Request& request) {
+  return run_process_scan([thread_id = request.header.pid, device = services_.device_number,
+                           number = services_.table.get_inode(request.header.nodeid).id.number] {
+    const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+    return call && uses_kernel_buffers(*call) && !may_be_mapped_by_any_process(device, number);
+  });
+}
+
+// The thread of a ReplyPin can be waiting for the page, and the freeze for that pin. A flush
+// follows.
+bool WritablePages::must_wait_for_thaw(KernelInodeId inode) const {
+  const auto file = files_.find(inode);
+  return is_frozen_ && has_writable_descriptor(inode) &&
+         (file == files_.end() || file->second.reply_pin_count == 0);
+}
+
+// No store can reach the pages of a file without a writable mapping, since mmap() drops them.
+Task<bool> WritablePages::wait_for_thaw(const Request& request, Access& access) {
+  constexpr Duration kPollInterval = 20ms;
+  const KernelInodeId inode = request.header.nodeid;
+  access.end_page_read();
+  const bool is_read_only = co_await run_process_scan(
+      [thread_id = static_cast<pid_t>(request.header.pid), device = services_.device_number,
+       number = services_.table.get_inode(inode).id.number] {
+        return !may_have_writable_mapping(device, number, thread_id);
       });
-  co_return co_await scan->wait_until(services_.loop.get_time() + kScanTimeout) && *is_unmapped;
+  while (!is_read_only && must_wait_for_thaw(inode)) {
+    co_await sleep_for(services_.loop, kPollInterval);
+  }
+  co_return is_read_only;
 }
 
 Task<> WritablePages::wait_for_admission(Access& access) {

@@ -1,6 +1,9 @@
 // The part of WritablePages that makes stores durable before the calls that publish them.
 #include <fcntl.h>
+#include <sys/stat.h>
 
+#include "fuse/caller/process_scan.h"
+#include "fuse/caller/process_status.h"
 #include "fuse/mapping/renamed_names.h"
 #include "fuse/mapping/writable_pages.h"
 
@@ -14,6 +17,15 @@ bool is_synchronization(const Request& request) {
   return request.header.opcode == FUSE_FSYNC ||
          (request.header.opcode == FUSE_WRITE &&
           (request.get_argument<fuse_write_in>().flags & O_DSYNC) != 0);
+}
+
+// The mode of a link in /proc is that with which its file was opened.
+bool has_read_write_descriptor(dev_t device, RecordNumber number) {
+  return std::ranges::any_of(find_file_uses(device, {number}), [](const ProcessFileUse& use) {
+    struct stat status{};
+    return ::lstat(use.link.c_str(), &status) == 0 &&
+           (status.st_mode & (S_IRUSR | S_IWUSR)) == (S_IRUSR | S_IWUSR);
+  });
 }
 
 // True if `path` leads from `start`, which must be referenced, to `target`.
@@ -82,7 +94,9 @@ void WritablePages::update_transaction_state(KernelInodeId inode) {
 }
 
 // The file is unpinned first, because the recovery locks its directory.
-Task<Result<>> WritablePages::recover_shared_memory(File& file) {
+Task<Result<>> WritablePages::recover_shared_memory(KernelInodeId inode) {
+  const FileReference reference = open_file(inode);
+  File& file = *reference;
   const ChangeGuard guard(*this, file.inode);
   start_flush(file);
   CO_TRY(co_await flush_file(file.inode));
@@ -99,6 +113,28 @@ Task<Result<>> WritablePages::recover_shared_memory(File& file) {
 bool WritablePages::may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const {
   return may_be_mapped(inode) && (services_.writer.is_writing(inode) ||
                                   !services_.errors.check_descriptor(inode, file_handle));
+}
+
+// The users of shared memory on other nodes continue with its durable content.
+bool WritablePages::may_ignore_loss(const Request& request) const {
+  const KernelInodeId inode = request.header.nodeid;
+  return may_have_lost_stores(inode, request.get_argument<fuse_flush_in>().fh) &&
+         !services_.has_range_lock(inode) && is_exiting_successfully(request.header.pid);
+}
+
+// The exit discards the result of the FLUSH, and no signal can change its status any more. So the
+// readers get the error, unless another process can still get it.
+Task<Result<>> WritablePages::mark_ignored_loss(const Request& request) {
+  const KernelInodeId inode = request.header.nodeid;
+  const InodeId id = services_.table.get_inode(inode).id;
+  if (services_.errors.check_descriptor(inode, request.get_argument<fuse_flush_in>().fh) ||
+      !services_.table.get_inode(inode).has_reference ||
+      co_await run_process_scan(
+          std::bind_front(has_read_write_descriptor, services_.device_number, id.number))) {
+    co_return {};
+  }
+  co_await services_.errors.join();
+  co_return co_await filesystem_->block_reads_after_loss(id);
 }
 
 bool WritablePages::must_follow_stores(const Request& request) const {

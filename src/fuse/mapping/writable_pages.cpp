@@ -237,7 +237,8 @@ Task<Result<>> WritablePages::flush_and_unpin_file(KernelInodeId inode) {
 Task<> WritablePages::flush_all() {
   std::vector<Task<Result<>>> flushes;
   flushes.reserve(files_.size());
-  for (const auto& [inode, file] : files_) {
+  for (auto& [inode, file] : files_) {
+    ++file.version;
     flushes.push_back(flush_and_unpin_file(inode));
   }
   std::ignore = co_await run_all(services_.loop, std::move(flushes), kMaxConcurrentFlushCount);
@@ -247,7 +248,7 @@ Task<> WritablePages::flush_all() {
 Task<> WritablePages::run_flush(FileReference file) {
   if (file->state != PageState::kNone) {
     count_probe("fuse.writable_pages_flushed");
-    co_await try_write_back_pages(*file);
+    co_await try_write_back_pages(*file, Filesystem::kMaxAtomicStoreSize + 1);
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
   }
@@ -276,14 +277,15 @@ Task<Result<>> WritablePages::commit_stores(KernelInodeId inode) {
   co_return co_await flush_file(inode);
 }
 
-// An invalidation sends one request per dirty page, but only it can commit a small file atomically.
-Task<bool> WritablePages::try_write_back_pages(const File& file) {
+// An invalidation sends one request per dirty page, but only it can commit the pages atomically.
+Task<bool> WritablePages::try_write_back_pages(const File& file, uint64_t min_dirty_size) {
   if (file.state != PageState::kWritable || file.data_end <= Filesystem::kMaxAtomicStoreSize ||
       !has_writable_descriptor(file.inode)) {
     co_return false;
   }
   const std::shared_ptr<WorkerJob> job = services_.sizes.get_services().worker.start_job(
-      {WorkerJobKind::kWriteBackPages, file.inode}, {.may_walk_path = false});
+      {WorkerJobKind::kWriteBackPages, file.inode},
+      {.may_walk_path = false, .min_dirty_size = min_dirty_size});
   for (uint64_t count = UINT64_MAX;
        std::exchange(count, file.write_back_count) != file.write_back_count;) {
     if (co_await job->wait_until(services_.loop.get_time() + kWriteBackTimeout)) {

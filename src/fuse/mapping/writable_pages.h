@@ -110,6 +110,8 @@ class WritablePages {
   void detach_filesystem();
   // At a lease expiry, the caller then starts to invalidate all pages.
   void set_lease_validity(bool has_lease);
+  // While this is set, a page READ waits if a mapping could store to its pages.
+  void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   // Takes over those of `inodes` of which a previous daemon may have left writable pages.
   void inherit_pages(const std::vector<KernelInodeId>& inodes);
 
@@ -142,9 +144,11 @@ class WritablePages {
   void recall_file(KernelInodeId inode);
   // Returns when the earlier stores to `inode` are durable or lost. Never fails.
   Task<Result<>> flush_file(KernelInodeId inode);
+  // Follows a page READ that found Filesystem::has_abandoned_transaction().
+  Task<Result<>> recover_shared_memory(KernelInodeId inode);
   // Call it when the WalIndexUse of `inode` may have changed.
   void update_transaction_state(KernelInodeId inode);
-  // Flushes each file once, and waits for its ReplyPins.
+  // Flushes each file once, and waits for its ReplyPins. The running page READs are repeated.
   Task<> flush_all();
 
   [[nodiscard]] bool has_writable_descriptor(KernelInodeId inode) const;
@@ -160,6 +164,8 @@ class WritablePages {
   [[nodiscard]] bool may_be_mapped(KernelInodeId inode) const { return files_.contains(inode); }
   // True if stores that the descriptor covers are lost, or are written back and not yet durable.
   [[nodiscard]] bool may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const;
+  // True if the FLUSH `request` may report lost stores, but is from an exit with status 0.
+  [[nodiscard]] bool may_ignore_loss(const Request& request) const;
   // Returns the file `number` if may_be_mapped() holds for it, or else 0.
   [[nodiscard]] KernelInodeId find_inode(RecordNumber number) const;
   // True if a flush could wait for `request`.
@@ -234,6 +240,11 @@ class WritablePages {
   Task<> begin_truncation(KernelInodeId inode, Access& access);
   Task<Result<>> prepare_page_read(const Request& request, Access& access);
   Task<bool> is_copy_of_unmapped_file(const Request& request);
+  [[nodiscard]] bool must_wait_for_thaw(KernelInodeId inode) const;
+  // Yields true, without a wait, if no store can reach the pages of the READ `request`.
+  Task<bool> wait_for_thaw(const Request& request, Access& access);
+  // Yields false if `scan`, which runs on a worker, does not end in time.
+  Task<bool> run_process_scan(std::function<bool()> scan) const;
   Task<> wait_for_admission(Access& access);
   static void end_pinned_read(Access& access);
   void record_reservation(File& file, FileRange range);
@@ -253,7 +264,7 @@ class WritablePages {
   [[nodiscard]] bool must_follow_stores(const Request& request) const;
   Task<Result<>> commit_earlier_stores(const Request& request);
   Task<Result<>> check_renamed_file(NameView name);
-  Task<Result<>> recover_shared_memory(File& file);
+  Task<Result<>> mark_ignored_loss(const Request& request);
   Task<> flush_shared_memory_periodically();
 
   // lease_expiry.cpp
@@ -269,8 +280,9 @@ class WritablePages {
   Task<> wait_for_first_reader(const File& file) const;
   // As flush_file(), but keeps the pages of a large file.
   Task<Result<>> commit_stores(KernelInodeId inode);
-  // Yields true if the kernel has written back all pages that were dirty.
-  Task<bool> try_write_back_pages(const File& file);
+  // Yields true if the kernel has written back all pages that were dirty. It writes none if they
+  // take less than `min_dirty_size` bytes.
+  Task<bool> try_write_back_pages(const File& file, uint64_t min_dirty_size = 0);
   Task<> collect_stores(File& file);
   void forget_ranges(File& file, size_t count);
   void unpin_file(File& file);
@@ -284,6 +296,7 @@ class WritablePages {
   uint64_t size_ = 0;                                               // Of all File::ranges.
   boost::unordered_flat_map<KernelInodeId, FileUsers> users_;       // Of files open with O_RDWR.
   bool is_destroyed_ = false;
+  bool is_frozen_ = false;
   Mutex eviction_mutex_;
   // While the node has no lease: the processes whose munmap() of each file would wait.
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;

@@ -139,18 +139,27 @@ Result<> KernelSession::handle_session_request(const Request& request) {
 
 void KernelSession::close_descriptor(RequestIterator request) {
   const KernelInodeId inode = request->header.nodeid;
+  const bool may_ignore_loss = writable_pages_.may_ignore_loss(*request);
   file_locks_.record_close(*request);
   if (const Result<> result = lost_locks_.record_close(*request); !result) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
     channel_.send_error(request->header.unique, EIO);
-  } else if (prepare_close(inode)) {
+  } else if (prepare_close(inode) || may_ignore_loss || is_frozen_close(*request)) {
     submit_request(*request);
     return;
   } else {
     finish_close(*request);
   }
   requests_.erase(request);
+}
+
+bool KernelSession::is_frozen_close(const Request& request) const {
+  const KernelInode& state = table_.get_inode(request.header.nodeid);
+  return request.header.opcode == FUSE_FLUSH &&
+         scheduler_.get_change_policy() == ChangePolicy::kWait && filesystem_ != nullptr &&
+         state.has_reference && open_files_.get_open_counts(state.id).writable > 0 &&
+         filesystem_->may_seal_at_close(state.id);
 }
 
 bool KernelSession::prepare_close(KernelInodeId inode) {

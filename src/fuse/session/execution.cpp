@@ -123,6 +123,16 @@ Task<bool> KernelSession::try_send_reply(PendingRequest& request, WritablePages:
   co_return false;
 }
 
+// For a writable page, WritablePages has checked that before the execution.
+bool KernelSession::needs_shared_memory_recovery(const Request& request) const {
+  const KernelInodeId inode = request.header.nodeid;
+  return request.is_page_read() && !writable_pages_.has_writable_descriptor(inode) &&
+         file_locks_.has_range_lock(inode) && !table_.get_inode(inode).is_immutable &&
+         scheduler_.get_change_policy() != ChangePolicy::kFail &&
+         !is_snapshot_inode(table_.get_inode(inode).id) &&
+         filesystem_->has_abandoned_transaction(table_.get_inode(inode).id);
+}
+
 Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& reply,
                                         bool needs_completion) {
   if (has_failed_end_check(request, reply) && request.state == RequestState::kRunning) {
@@ -153,6 +163,13 @@ Task<bool> KernelSession::verify_result(PendingRequest& request, Result<Reply>& 
     co_await link_counts_.refresh_link_count(request, inode);
     undo_lookup(request);
     co_return false;
+  }
+  if (reply && needs_shared_memory_recovery(request)) {
+    const Result<> result = co_await writable_pages_.recover_shared_memory(request.header.nodeid);
+    if (result) {
+      co_return false;
+    }
+    reply = Failure(result.error());
   }
   if (ProgramGuard& programs = open_files_.get_program_guard();
       reply && request.is_page_read() && programs.is_running(request.header.nodeid)) {

@@ -42,7 +42,10 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void set_request_timeout(std::optional<Duration> timeout) override {
     scheduler_.set_timeout(timeout);
   }
-  void set_change_policy(ChangePolicy policy) override { scheduler_.set_change_policy(policy); }
+  void set_change_policy(ChangePolicy policy) override {
+    writable_pages_.set_frozen(policy == ChangePolicy::kWait);
+    scheduler_.set_change_policy(policy);
+  }
 
   Result<> start_worker() { return mount_worker_.start(); }
 
@@ -81,6 +84,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<> invalidate_pages(InodeId id) override;
   Task<> drop_clean_pages(InodeId id) override;
   void recall_file(InodeId id) override;
+  Task<> flush_stores() override { return writable_pages_.flush_all(); }
   Task<> revoke_attributes(InodeId id) override;
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
@@ -118,6 +122,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
   void close_descriptor(RequestIterator request);
+  // True for a FLUSH during a freeze that may be followed by a RELEASE which seals the file.
+  [[nodiscard]] bool is_frozen_close(const Request& request) const;
   // Returns true if a FLUSH of `inode` must wait for Filesystem::finish_close().
   bool prepare_close(KernelInodeId inode);
   void finish_close(const Request& request);
@@ -137,6 +143,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Yields false if the request must be executed again.
   Task<bool> try_send_reply(PendingRequest& request, WritablePages::Access& access,
                             Result<Reply>& reply, bool needs_completion);
+  [[nodiscard]] bool needs_shared_memory_recovery(const Request& request) const;
   // Its three stages, with the same result. The first checks what the execution has assumed about
   // the caller, the second makes the kernel's caches fit the reply, and the third never waits.
   Task<bool> verify_result(PendingRequest& request, Result<Reply>& reply, bool needs_completion);

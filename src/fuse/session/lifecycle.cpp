@@ -120,6 +120,7 @@ Task<> KernelSession::wait_for_running_changes() {
 Task<> KernelSession::stop() {
   co_await wait_until_resumed();
   file_locks_.stop();
+  writable_pages_.set_frozen(false);
   scheduler_.stop();
   co_await scheduler_.join();
   co_await permissions_.wait_for_read();

@@ -58,15 +58,30 @@ Result<> splice_ranges(int descriptor, int pipe, const std::vector<FileRange>& r
   return {};
 }
 
-bool is_page_dirty(int descriptor, uint64_t offset) {
-  const std::array<uint64_t, 2> range{offset, 1};
+// A `size` of 0 reaches the end of the file.
+Result<uint64_t> count_dirty_pages(int descriptor, uint64_t offset, uint64_t size) {
+  const std::array<uint64_t, 2> range{offset, size};
   struct {
     uint64_t cached_count = 0;
     uint64_t dirty_count = 0;
     std::array<uint64_t, 3> other_counts{};
   } status;
-  return ::syscall(kCacheStatCall, descriptor, range.data(), &status, 0) == 0 &&
-         status.dirty_count > 0;
+  TRY(check_call(::syscall(kCacheStatCall, descriptor, range.data(), &status, 0)));
+  return status.dirty_count;
+}
+
+bool is_page_dirty(int descriptor, uint64_t offset) {
+  return count_dirty_pages(descriptor, offset, 1).value_or(0) > 0;
+}
+
+Result<> write_back_pages(const FileDescriptor& file, uint64_t min_dirty_size) {
+  if (min_dirty_size > 0) {
+    if (const Result<uint64_t> count = count_dirty_pages(file.get(), 0, 0);
+        count && *count * ::getpagesize() < min_dirty_size) {
+      return make_error(ECANCELED);
+    }
+  }
+  return check_call(::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT));
 }
 
 // Returns 0 or an errno. The kernel compares the value, so an unreadable page raises no SIGBUS.
@@ -163,8 +178,7 @@ Result<WorkerResult> JobExecutor::execute_job(const WorkerCall& call,
       break;
     case WorkerJobKind::kWriteBackPages:
       TRY(open_target());
-      TRY(check_call(::sync_file_range(reopen_file(target, report_stage).get(), 0, 0,
-                                       SYNC_FILE_RANGE_WRITE_AND_WAIT)));
+      TRY(write_back_pages(reopen_file(target, report_stage), call.arguments.min_dirty_size));
       break;
     case WorkerJobKind::kWakeFutexes:
       TRY(open_target());

@@ -42,6 +42,7 @@ enum class WorkerJobKind : uint8_t {
   kSelectDirtyPages,  // Uses the same descriptor.
   kCloseFile,
   // sync_file_range(), which writes the dirty pages in large requests and keeps them cached.
+  // Fails with ECANCELED, and writes none, if they take less than `min_dirty_size` bytes.
   kWriteBackPages,
   // Wakes the waiters of each futex that lacks its expected value. Causes page READs.
   kWakeFutexes,

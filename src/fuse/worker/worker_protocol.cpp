@@ -28,9 +28,9 @@ template <>
 inline constexpr auto kSnapshotFields<FutexWait> =
     std::tuple(&FutexWait::file_offset, &FutexWait::expected_value);
 template <>
-inline constexpr auto kSnapshotFields<WorkerArguments> =
-    std::tuple(&WorkerArguments::path, &WorkerArguments::ranges, &WorkerArguments::offsets,
-               &WorkerArguments::waits, &WorkerArguments::may_walk_path);
+inline constexpr auto kSnapshotFields<WorkerArguments> = std::tuple(
+    &WorkerArguments::path, &WorkerArguments::ranges, &WorkerArguments::offsets,
+    &WorkerArguments::waits, &WorkerArguments::may_walk_path, &WorkerArguments::min_dirty_size);
 template <>
 inline constexpr auto kSnapshotFields<Permissions> =
     std::tuple(&Permissions::mode, &Permissions::user_id, &Permissions::group_id);

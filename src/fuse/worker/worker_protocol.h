@@ -40,6 +40,7 @@ struct WorkerArguments {
   std::vector<FutexWait> waits;
   // False if a caller that waits for the job can hold a lock on the path of the inode.
   bool may_walk_path = true;
+  uint64_t min_dirty_size = 0;
   uint32_t instance = 0;  // Only lets equal jobs run concurrently.
 
   auto operator<=>(const WorkerArguments&) const = default;

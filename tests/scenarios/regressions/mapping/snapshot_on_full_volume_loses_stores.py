@@ -2,10 +2,11 @@
 
 A job loads all pages of a mapped file that is in a snapshot. Another job fills the volume. The
 first one then stores to each page and calls msync. SIGBUS before a store is acceptable.
---control creates no snapshot.
+--late-snapshot creates the snapshot after the loads, and --control creates none.
 """
 
 import contextlib
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -17,7 +18,7 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs
 SIZE = 32 * MIB
 
 
-def store_pages(path: str, connection: Connection, store_count) -> None:
+def store_pages(path: str, connection: Connection, store_count: ctypes.c_int) -> None:
     mapping = mmap.mmap(os.open(path, os.O_RDWR), SIZE)
     connection.send(len(mapping[:: mmap.PAGESIZE]))
     connection.recv()
@@ -34,13 +35,15 @@ def main() -> int:
     with Cluster(1, "128M") as cluster:
         path = cluster.get_path(0, "table")
         write_file(path, b"o" * SIZE)
-        if "--control" not in sys.argv:
+        if "--control" not in sys.argv and "--late-snapshot" not in sys.argv:
             run_rollfs("snapshot", "create", cluster.get_path(0), "monday")
         connection, job_connection = multiprocessing.Pipe()
         store_count = multiprocessing.RawValue("i")
         job = multiprocessing.Process(target=store_pages, args=(path, job_connection, store_count))
         job.start()
         assert connection.poll(60), "the job has not loaded its pages"
+        if "--late-snapshot" in sys.argv:
+            run_rollfs("snapshot", "create", cluster.get_path(0), "monday")
         with contextlib.suppress(OSError), open(cluster.get_path(0, "filler"), "wb", 0) as filler:
             while True:
                 filler.write(b"f" * (MIB // 4))
@@ -50,9 +53,7 @@ def main() -> int:
             job.kill()
             return 2
         kept_count = read_file(path).count(b"n")
-    print(
-        f"stores kept, with exit status {job.exitcode}: expected={store_count.value} actual={kept_count}"
-    )
+    print(f"stores, status {job.exitcode}: expected={store_count.value} actual={kept_count}")
     return int(kept_count < store_count.value)
 
 

@@ -1,7 +1,8 @@
 """Other nodes can read a mapped file while a freeze holds its truncation.
 
 During the freeze, a job on node 0 stores to its mapping and extends the file with ftruncate, which
-waits for the thaw. Node 1 then runs cat on the file. --control omits the ftruncate.
+waits for the thaw. A child makes the store, which may wait too. Node 1 then runs cat on the file.
+--control omits the ftruncate.
 """
 
 import subprocess
@@ -12,16 +13,20 @@ from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
 
 TIMEOUT = 35
 JOB_SOURCE = """
-import mmap, os, sys
+import mmap, os, sys, time
 descriptor = os.open(sys.argv[1], os.O_RDWR)
 mapping = mmap.mmap(descriptor, 0)
 print(flush=True)
 input()
-mapping[0] = 1
+if os.fork() == 0:
+    mapping[0] = 1
+    sys.exit(len(sys.stdin.read()))
+time.sleep(1)
 print(flush=True)
 if "--control" not in sys.argv:
     os.ftruncate(descriptor, 8192)
 sys.stdin.read()
+os.wait()
 """
 
 

@@ -70,9 +70,7 @@ def main() -> int:
         for index in range(JOB_COUNT):
             with contextlib.suppress(OSError):  # An error reports the loss.
                 torn_count += not is_prefix(read_file(cluster.get_path(0, f"state{index}")))
-    print(
-        f"files of {JOB_COUNT} with a later store but not an earlier one: expected=0 actual={torn_count}"
-    )
+    print(f"files of {JOB_COUNT} without a prefix of the stores: expected=0 actual={torn_count}")
     return int(torn_count > 0)
 
 

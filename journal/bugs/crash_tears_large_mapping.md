@@ -1,0 +1,16 @@
+# A crash tore the stores to a large mapping
+
+**Found by:** An independent tester, a model.
+
+**Symptom:** After the death of a node, a locked file of 8 MiB had a later store without an earlier one, although only 1 MiB had been dirty.
+
+**Cause:** A flush of pages beyond 4 MiB used `sync_file_range`, whose write-backs commit one by one.
+
+**Fix:** In part. The worker first counts the dirty pages with `cachestat`. Up to 4 MiB of them are dropped and collected for one commit, as in a small file.
+
+**Still open:** more dirty pages, and the write-backs that drop no page: those of `msync`, `fsync`, `stat`, `rename` and the kernel's own. Other threads can
+store during those, so one commit would not make them a prefix. Dropping the pages first would make each `msync` reload the mapping. That was not attempted.
+
+**Cost:** Such a flush takes one request per dirty page, up to 1,024, instead of one per run (counted).
+
+**Test:** `regressions/mapping/crash_tears_large_mapping.py`, and `known_issues/data/crash_tears_synchronized_mapping.py` for the rest.
