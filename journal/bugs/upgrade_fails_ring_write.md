@@ -6,7 +6,7 @@
 
 **Cause:** A new daemon knew no bounds of the kernel's cached size, so every offset could have been that of an overtaken `RWF_APPEND`. The flags of an io_uring request cannot be read.
 
-**Fix:** A `WriteHistory` for each file with a writer is in an optional section of the handover, and in the recovery memory before each reply that widens it. It only limits the append offsets; the state machine of the size still starts from nothing. Reading the kernel's size in the new daemon was rejected: the old one can have raised it after the append took its offset, and the append would then overwrite data. `EAGAIN` does not make an io_uring worker repeat the call.
+**Fix:** A `WriteHistory` for each file with a writer is in an optional section of the handover, and in the recovery memory before each reply that widens it. It only limits the append offsets; the state machine of the size still starts from nothing. Reading the kernel's size in the new daemon was rejected: the old one can have raised it after the append took its offset, and the append would then overwrite data. Earlier releases pass no history. After the upgrade from one, a write without `O_APPEND` goes to its offset if the inherited locks show that no other node has had the file open or changed it; on a shared file it still gives `EINTR`. `EAGAIN` does not make an io_uring worker repeat the call.
 
 **Cost:** Three entries of the recovery memory for each file with a writer, and up to three map lookups for each extending write (by count).
 

@@ -8,6 +8,24 @@ constexpr size_t kClientCount = 4;
 constexpr size_t kMaxFileCount = 5;
 constexpr uint64_t kMaxBlockCount = 100;
 
+Task<> forget_later(SimulatedNode& node, InodeId id, Duration delay) {
+  co_await sleep_for(node.get_loop(), delay);
+  node.get_mount().drop_references(id, 1);
+}
+
+// Never has two files, but the kernel forgets each one only `delay` after its unlink.
+Task<Result<>> replace_files(SimulatedNode& node, InodeId directory, Duration delay) {
+  TaskScope forgets(node.get_loop());
+  for (int round = 0; round < 50; ++round) {
+    const Entry entry =
+        CO_TRY(co_await node.get_mount().create(directory, "file", {.mode = S_IFREG | 0644}));
+    CO_TRY(co_await node.get_mount().unlink(directory, "file"));
+    forgets.spawn(forget_later(node, entry.attributes.id, delay));
+  }
+  co_await forgets.join();
+  co_return {};
+}
+
 class QuotaRefusalTest : public QuotaFixture {
  protected:
   uint64_t choose_number(uint64_t limit) {
@@ -74,6 +92,25 @@ TEST_P(QuotaRefusalTest, FollowsEachCallOfAnyNodeAcrossAnUpgradeAndAFailure) {
   }
   EXPECT_GT(refusal_count_, 0);
   EXPECT_EQ(count_wrong_accounts(), 0);
+}
+
+TEST_P(QuotaRefusalTest, OtherCallsDoNotTakeTheRoomForWhichACallHasWaited) {
+  start_cluster({.node_count = kClientCount, .seed = GetParam()});
+  set_limit(make_target("/show"), {.inode_count = 1 + (2 * kClientCount)});
+  std::array<InodeId, kClientCount> directories;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    const std::string path = fmt::format("/show/{}", index);
+    ASSERT_OK(get_node(index).create_directory(path));
+    directories.at(index) = require_value(get_node(index).open_file(path));
+  }
+  std::array<std::optional<PendingCall<void>>, kClientCount> jobs;
+  for (size_t index = 0; index < kClientCount; ++index) {
+    SimulatedNode& node = get_node(index);
+    jobs.at(index).emplace(node, replace_files(node, directories.at(index), generate_delay(50ms)));
+  }
+  for (std::optional<PendingCall<void>>& job : jobs) {
+    EXPECT_OK(job->wait_for_result());
+  }
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ constexpr Duration kMinMergePeriod = 1s;
 constexpr Duration kMergePeriodPerMember = 40ms;
 constexpr Duration kAdoptionTimeout = 20s;
 constexpr Duration kGrantTimeout = 2s;
+// A call starts no collection after this long, so that a queue of refused calls drains.
+constexpr Duration kCollectionTimeout = 5s;
 // The second collection reaches the nodes that were still answering that of another node.
 constexpr int kOrphanCollectionCount = 2;
 // After this many waits, a call keeps its reservations, so that recalls cannot starve it.
@@ -113,7 +115,7 @@ void QuotaManager::handle_conflict(LockName name, LockMode requested_mode) {
   }
 }
 
-Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
+Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode granted_mode,
                                                     LockMode target_mode, LockValue& /*value*/) {
   if (target_mode == LockMode::kProtectedRead || is_stopped_) {
     co_return {};
@@ -124,7 +126,9 @@ Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode /*gr
   if (name == make_quota_lock_name(QuotaLock::kLimits)) {
     has_limits_ = false;
   } else if (const Collection* collection = find_collection(name)) {
-    CO_TRY(co_await answer_collection(*collection));
+    if (collection != &orphan_collection_ || granted_mode != LockMode::kExclusive) {
+      CO_TRY(co_await answer_collection(*collection));  // A collector has just done that.
+    }
   } else if (name.number >= kFirstAccountLock) {
     const QuotaKey key = to_account_key(name);
     ledger_.set_lock_state(key, /*is_held=*/false);
@@ -200,15 +204,21 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
   ledger_.add_demand(key, amount);
   const ScopeExit end_demand([&] { ledger_.add_demand(key, -amount); });
   std::optional<TimePoint> recall_time;  // The first recall can wait for a whole recovery.
-  std::optional<QuotaAmount> max_remainder;
-  int collection_count = 0;
+  QuotaAmount previous_remainder;
+  int collection_count = 0;  // Under the current guard.
+  const TimePoint start_time = volume_.get_loop().get_time();
+  LockGuard guard;
   for (LockMode mode = LockMode::kProtectedRead;;) {
-    LockGuard guard = CO_TRY(co_await lock_account(key, mode));
+    if (!guard) {
+      guard = CO_TRY(co_await lock_account(key, mode));
+      collection_count = 0;
+    }
     const QuotaAccount stored = CO_TRY(co_await read_accounts({key})).at(key);
     const QuotaAmount remainder = ledger_.get_remainder(key, stored);
     const bool is_available = remainder.covers(amount);
     if (is_available) {
       count_probe("fs.quota_grant_awaited");
+      ledger_.set_lock_state(key, /*is_held=*/true);
       CO_TRY(co_await merge_accounts({key}));
     }
     if (reservation.try_add_owner(key)) {
@@ -219,9 +229,9 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
     }
     if (std::exchange(mode, LockMode::kExclusive) != LockMode::kExclusive) {
       count_probe("fs.quota_recalled");
+      guard = {};
       continue;
     }
-    guard = {};
     // Every running node has returned its grant, so any other belongs to a failed one.
     const TimePoint now = volume_.get_loop().get_time();
     recall_time = recall_time.value_or(now);
@@ -230,22 +240,31 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
         elapsed < kAdoptionTimeout &&
         (!ledger_.get_foreign_grants(key, stored).is_zero() ||
          space_.get_grace_period().is_active(GraceKind::kClaimDelivery));
-    if (awaits_failed_node || (is_available && elapsed < kGrantTimeout)) {
+    if (awaits_failed_node || (is_available && (elapsed < kGrantTimeout || collection_count > 0))) {
+      guard = {};
       const WaitLedger::Entry wait = add_remote_wait(volume_);
       co_await sleep_for(volume_.get_loop(),
                          awaits_failed_node ? kRetryInterval : kGrantPollInterval);
       continue;
     }
-    // A large orphan outlasts a collection.
-    const bool is_freeing = max_remainder && remainder.block_count > max_remainder->block_count &&
-                            amount.block_count > remainder.block_count &&
-                            elapsed < kAdoptionTimeout;
-    max_remainder = is_freeing ? remainder : max_remainder.value_or(remainder);
-    if (collection_count++ >= kOrphanCollectionCount && !is_freeing) {
+    // The calls of an account collect in turn, and each can wait for an orphan that is in use.
+    const TimePoint delivery_end_time =
+        space_.get_grace_period().get_last_failure_time() + GracePeriod::kClaimDeliveryDuration;
+    const bool is_overdue = now >= std::max(start_time, delivery_end_time) + kCollectionTimeout;
+    // A large orphan outlasts the collections. Other calls get their turn before the next ones.
+    if (collection_count == kOrphanCollectionCount && !is_overdue &&
+        remainder.block_count > previous_remainder.block_count &&
+        amount.block_count > remainder.block_count) {
+      guard = {};
+      continue;
+    }
+    previous_remainder = remainder;
+    if (collection_count++ == kOrphanCollectionCount || is_overdue) {
       const bool lacks_record = is_available && !CO_TRY(co_await can_store_all_accounts());
       co_return make_error(lacks_record ? ENOSPC : EDQUOT);
     }
     count_probe("fs.quota_orphans_collected");
+    ledger_.set_lock_state(key, /*is_held=*/false);  // No other call may take what is freed.
     CO_TRY(co_await run_collection(orphan_collection_));
   }
 }
@@ -375,7 +394,12 @@ Task<Result<>> QuotaManager::run_collection(Collection& collection) {
   }
   ++collection.started_count;
   collection.release_guard();
+  TaskScope own_wait(volume_.get_loop());  // Overlaps the waits of the other nodes.
+  if (collection.lock == QuotaLock::kOrphans) {
+    own_wait.spawn(finish_orphans_());
+  }
   const LockGuard guard = CO_TRY(co_await lock_exclusively(collection.lock));
+  co_await own_wait.join();
   // The next call must queue behind the requests with which the other nodes take the lock back.
   volume_.locks.release_when_idle(make_quota_lock_name(collection.lock));
   CO_TRY(co_await answer_collection(collection));

@@ -19,8 +19,11 @@ constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 // Another node that has not dropped its reference after this long is taken to have the file open.
 constexpr Duration kReferenceDropTimeout = 2s;
-// The same for this node after the last close, which a working directory or O_PATH does not count.
-constexpr Duration kLocalDropTimeout = 100ms;
+// Replaces it for a while after a long wait, since the refused calls on one file wait in turn, and
+// after a failure, which has already stalled them.
+constexpr Duration kShortDropTimeout = 25ms;
+constexpr Duration kLongWaitDuration = 200ms;
+constexpr Duration kLongWaitInterval = 10s;
 constexpr Duration kPollInterval = 5ms;
 
 WrappingTime to_wrapping_time(WallTime time) {
@@ -234,9 +237,10 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
 Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan, bool is_adopted) {
   GracePeriod& grace_period = space_.get_grace_period();
   for (bool has_waited = false;;) {
-    orphan.unused_deadline = volume_.get_loop().get_time() + kReferenceDropTimeout;
+    orphan.state = OrphanState::kLocking;
+    orphan.lock_request_time = volume_.get_loop().get_time();
     LockGuard guard = CO_TRY(co_await exclude_references(volume_, orphan.id));
-    orphan.unused_deadline = TimePoint::max();
+    orphan.state = OrphanState::kUnreferenced;
     if (references_.is_private(orphan.id)) {
       co_return guard;
     }
@@ -260,7 +264,7 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan,
     }
     guard = {};
     if (kind != GraceKind::kRevocable) {
-      orphan.unused_deadline = {};
+      orphan.state = OrphanState::kProtected;
     }
     const Duration duration = grace_period.get_remaining_time(*kind);
     co_await grace_period.defer_orphan(
@@ -392,24 +396,35 @@ Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFiel
   EventLoop& loop = volume_.get_loop();
   GracePeriod& grace_period = space_.get_grace_period();
   const TimePoint start_time = loop.get_time();
-  const auto is_unused = [&](const PendingOrphan& orphan, TimePoint deadline) {
-    const bool is_referenced = references_.find(orphan.id.number).has_value();
-    if (orphan.start_time > start_time ||
-        loop.get_time() >=
-            (is_referenced ? std::max(deadline, start_time + kLocalDropTimeout) : deadline) ||
-        volume_.kernel_cache.get_open_counts(orphan.id).total > 0) {
-      return false;
+  const bool uses_short_timeout =
+      start_time < next_long_wait_time_ || grace_period.is_active(GraceKind::kFailure);
+  const Duration drop_timeout = uses_short_timeout ? kShortDropTimeout : kReferenceDropTimeout;
+  // The kernel forgets a file just after its last close. That is awaited once for each close seen.
+  for (ListedOrphan& orphan : pending_orphans_) {
+    const bool is_open = volume_.kernel_cache.get_open_counts(orphan.id).total > 0;
+    if (std::exchange(orphan.may_be_open, is_open) && !is_open &&
+        references_.find(orphan.id.number)) {
+      orphan.lock_request_time = start_time;
     }
+  }
+  const auto is_being_dropped = [&](TimePoint request_time) {
+    return loop.get_time() < request_time + drop_timeout;
+  };
+  const auto is_candidate = [&](const PendingOrphan& orphan) {
     const std::shared_ptr<Inode> inode = inodes_.find(orphan.id.number);
-    return !inode || filter(inode->get_fields());
+    return orphan.start_time <= start_time && (!inode || filter(inode->get_fields())) &&
+           volume_.kernel_cache.get_open_counts(orphan.id).total == 0;
   };
   const auto is_listed_unused = [&](const ListedOrphan& orphan) {
     const bool is_claimed = grace_period.may_be_claimed(orphan.id.number) &&
                             !grace_period.is_active(GraceKind::kClaimDelivery);
-    return !is_claimed && is_unused(orphan, orphan.unused_deadline);
+    const bool is_unused = orphan.state == OrphanState::kLocking
+                               ? is_being_dropped(orphan.lock_request_time)
+                               : orphan.state == OrphanState::kUnreferenced;
+    return is_unused && !is_claimed && is_candidate(orphan);
   };
   const auto is_private_unused = [&](const auto& item) {
-    return is_unused(item.second, TimePoint::max());
+    return is_being_dropped(item.second.start_time) && is_candidate(item.second);
   };
   while (loop.get_time() < start_time + kReferenceDropTimeout &&
          (std::any_of(pending_orphans_.begin(), pending_orphans_.end(), is_listed_unused) ||
@@ -418,6 +433,9 @@ Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFiel
       grace_period.handle_space_shortage();
     }
     co_await sleep_for(loop, kPollInterval);
+  }
+  if (loop.get_time() - start_time > kLongWaitDuration) {
+    next_long_wait_time_ = loop.get_time() + kLongWaitInterval;
   }
 }
 

@@ -57,9 +57,16 @@ class OrphanReclaimer {
   static constexpr size_t kMaxActiveCount = 128;
   static constexpr size_t kMaxCountPerPoll = 8;
 
+  enum class OrphanState : uint8_t {
+    kLocking,       // It waits for its open lock.
+    kUnreferenced,  // It has had that lock, and waits at most for a revocable grace period.
+    kProtected,     // It waits for another grace period.
+  };
+
   struct ListedOrphan : PendingOrphan, ListHook {
-    // Until then, its reclaim is expected to need no action of a process or of a failed node.
-    TimePoint unused_deadline;
+    OrphanState state = OrphanState::kLocking;
+    TimePoint lock_request_time;  // Or when it was first found closed.
+    bool may_be_open = true;      // At the last finish_unused_orphans().
   };
 
   // The orphans whose open lock is granted.
@@ -113,6 +120,7 @@ class OrphanReclaimer {
   size_t deferred_count_ = 0;                // The orphans that wait for the end of a grace period.
   size_t claimed_count_ = 0;                 // Those that wait for the end of a claim.
   std::optional<TimePoint> grace_deadline_;  // Set by the first drain_orphans().
+  TimePoint next_long_wait_time_;            // Of finish_unused_orphans().
   Backlog own_backlog_;
   Backlog adopted_backlog_;  // Separate, so that the orphans of a dead node delay no creation.
   WaitQueue backlog_shrunk_;

@@ -35,6 +35,7 @@ OpenFileTracker::OpenFileTracker(SizeUpdater& sizes, WritablePages& writable_pag
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
+  follows_upgrade_ &= filesystem != nullptr;
   size_guard_.set_filesystem(filesystem);
 }
 
@@ -77,6 +78,12 @@ bool OpenFileTracker::needs_preparation(Request& request) {
 Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   if (std::exchange(request.end_check, EndCheck::kNone) == EndCheck::kBlocking) {
+    // Releases before 1.3.1 pass no WriteHistory, but only another node can overtake an append.
+    if (follows_upgrade_ && !request.is_append() &&
+        sizes_.get_state(inode).get_append_offsets().max >= kMaxFileSize &&
+        filesystem_->is_unwatched_file(table_.get_inode(inode).id)) {
+      co_return {};
+    }
     // Nothing is written, and a repeated call is unambiguous unless the size changes again.
     count_probe("fuse.ambiguous_write_refused");
     sizes_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
@@ -477,6 +484,7 @@ void OpenFileTracker::restore_state(SnapshotReader& reader) {
       }
     }
   });
+  follows_upgrade_ = true;
   descriptors_.restore_state(reader);
   sizes_.restore_state(reader);
   inherit_files();

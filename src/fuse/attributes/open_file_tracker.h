@@ -90,6 +90,7 @@ class OpenFileTracker {
   InodeTable& table_;
   SizeUpdater& sizes_;
   Filesystem* filesystem_ = nullptr;
+  bool follows_upgrade_ = false;  // Until the next rejoin.
   DescriptorCounts descriptors_;
   ProgramGuard programs_{table_, descriptors_};
   CallerIntent intent_;
