@@ -94,7 +94,11 @@ Task<Result<>> KernelSession::serve_requests(MountBackend& backend) {
   monitors.spawn(end_waits_of_killed_callers());
   monitors.spawn(memory_limiter_.trim_after_bursts());
   const Result<> result = co_await receive_requests();
-  co_return result.error().code == ENODEV ? Result<>() : result;
+  if (result.error().code != ENODEV) {
+    co_return result;
+  }
+  scheduler_.abort_requests();  // `umount -f` has failed the calls that were running.
+  co_return {};
 }
 
 Duration KernelSession::get_oldest_request_age() {

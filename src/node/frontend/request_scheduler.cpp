@@ -224,4 +224,13 @@ void RequestScheduler::stop() {
   start_waiting_requests();
 }
 
+void RequestScheduler::abort_requests() {
+  stop();
+  for (ScheduledRequest& request : requests_) {
+    if (request.is_change && !request.cancellation.is_set()) {
+      request.cancellation.set();
+    }
+  }
+}
+
 }  // namespace rollfs

@@ -99,6 +99,9 @@ class RequestScheduler {
   void set_paused(bool is_paused);
   // Fails the waiting and all later requests with ENOTCONN.
   void stop();
+  // As stop(), for when the callers have already got an error. A running change then starts no
+  // further step.
+  void abort_requests();
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
   [[nodiscard]] bool has_running_requests() const { return tasks_.get_task_count() > 0; }

@@ -10,13 +10,14 @@ import multiprocessing
 import os
 import sys
 import time
+from multiprocessing.connection import Connection
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, write_file
 
 MNT_FORCE, DELAYS = 1, (0.1, 0.3, 0.05, 0.2)
 
 
-def append_record(path: str, connection) -> None:
+def append_record(path: str, connection: Connection) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
     connection.send("opened")
     connection.recv()
