@@ -1,5 +1,8 @@
 // The data of a write reaches the disk before its log entry.
+#include "base/block_hash.h"
 #include "fs/filesystem_fixture.h"
+#include "wal/log_headers.h"
+#include "wal/mirrored_ring.h"
 
 namespace rollfs {
 namespace {
@@ -28,6 +31,35 @@ class CommitRoundTripTest : public FilesystemTest {
     return max_duration / kLatency;
   }
 
+  // Gives the only entry of the log of `slot` the form of release 1.3.0.
+  void add_block_hashes(SlotIndex slot, const std::set<BlockNumber>& blocks) {
+    const Superblock& superblock = cluster_->get_superblock();
+    SimulatedProcess& tool = cluster_->get_tool_process();
+    const auto device = cluster_->get_disk().open_device(tool);
+    const LogLocation log{tool.get_environment().loop, *device, superblock, slot};
+    Simulator& simulator = cluster_->get_simulator();
+    const LogHeader header = require_value(simulator.run_task(tool, read_log_header(log))).header;
+    RingContents ring = require_value(
+        simulator.run_task(tool, read_mirrored_ring(log, header, LogScan::kWholeRing)));
+    ASSERT_EQ(ring.entries.size(), 1);
+    LogEntry& entry = ring.entries.front();
+    entry.parity.resize(superblock.sector_size);
+    for (const BlockNumber block : blocks) {
+      const Bytes content = cluster_->get_disk().read_image(block * kBlockSize, kBlockSize);
+      entry.hashed_blocks.push_back(
+          {block, {compute_block_hash(content, superblock.get_checksum_seed())}});
+      add_to_parity(entry.parity, content);
+    }
+    std::vector<DiskWrite> writes;
+    add_mirrored_ring_writes(
+        writes, log, header.tail_position,
+        Buffer::copy_from(encode_log_sectors(encode_unpadded_log_entry(entry, superblock),
+                                             header.tail_position, header, superblock, slot)));
+    for (const DiskWrite& write : writes) {
+      cluster_->get_disk().write_image(write.offset, write.data.front().get_span());
+    }
+  }
+
   InodeId file_;
   std::string block_ = generate_data(kBlockSize, 2);
 };
@@ -40,6 +72,38 @@ TEST_F(CommitRoundTripTest, WriteTakesTwoInFormat2) {
 TEST_F(CommitRoundTripTest, WriteTakesTwoInFormat1) {
   create_file(1);
   EXPECT_EQ(count_round_trips_per_write(), 2);
+}
+
+TEST_F(CommitRoundTripTest, ReplayAndCheckRebuildADamagedSectorOfTheLastHashedWrite) {
+  create_file(2);
+  SectorFaults& faults = cluster_->get_disk().get_sector_faults();
+  for (const uint64_t index : {0, 1}) {                   // The data, and the extent node.
+    ASSERT_OK(get_node(0).write_data(file_, 0, block_));  // Fills the pool.
+    cluster_->advance_clock(3s);
+    std::set<BlockNumber> blocks;
+    faults.set_dropped_writes([&](uint64_t offset, ByteSpan data) {
+      for (uint64_t position = offset; position < offset + data.size(); position += kBlockSize) {
+        if (cluster_->get_superblock().is_valid_block_range(position / kBlockSize, 1)) {
+          blocks.insert(position / kBlockSize);
+        }
+      }
+      return false;
+    });
+    const std::string data = generate_data(kBlockSize, index);
+    EXPECT_OK(get_node(0).write_data(file_, 0, data));
+    faults.clear_faults();
+    const SlotIndex slot = get_node(0).get_status().id.value().slot;
+    cluster_->kill_all_nodes();
+    ASSERT_EQ(blocks.size(), 2);
+    ASSERT_NO_FATAL_FAILURE(add_block_hashes(slot, blocks));
+    const BlockNumber block = index == 0 ? *blocks.begin() : *blocks.rbegin();
+    cluster_->get_disk().write_image(block * kBlockSize, as_bytes("damaged!"));
+    EXPECT_OK(cluster_->run_fsck());
+    ASSERT_OK(cluster_->start_all_nodes());
+    file_ = require_value(get_node(0).open_file("/file"));
+    EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, kBlockSize), data));
+  }
+  EXPECT_GE(probes_.get_count("wal.data_sector_rebuilt"), 4);
 }
 
 }  // namespace

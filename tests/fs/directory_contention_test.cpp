@@ -83,7 +83,10 @@ class DirectoryContentionTest : public FilesystemTest {
     cluster_->advance_clock(1s);
     get_node(kLostIndex).set_paused(true);
     cluster_->advance_clock(delay);
+    const ProbeCounter probes;
     const Duration duration = wait_for_calls(start_publishers(kLostIndex));
+    split_step_count_ = probes.get_count("fs.early_split_started") +
+                        probes.get_count("fs.maintenance_lock_requested");
     get_node(kLostIndex).set_paused(false);
     expect_published_names();
     return duration;
@@ -92,6 +95,7 @@ class DirectoryContentionTest : public FilesystemTest {
   InodeId source_;
   InodeId target_;
   std::vector<std::string> names_;
+  uint64_t split_step_count_ = 0;  // During the pause of publish_after_node_loss().
 };
 
 TEST_F(DirectoryContentionTest, WritersOfANewDirectoryDoNotTakeItsIndexInTurn) {
@@ -137,7 +141,7 @@ TEST_F(DirectoryContentionTest, NoSplitWaitsForTheIndexLockOfALostNode) {
 // A request that queues meanwhile can be withdrawn twice, for 1.2 s in all.
 TEST_F(DirectoryContentionTest, NoSplitStartsWhileANodeIsASuspect) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/1s) / 1ms, 1500);
-  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 0);
+  EXPECT_EQ(split_step_count_, 0);
 }
 
 TEST_F(DirectoryContentionTest, EndOfSharingDoesNotMakeReadersWaitForALostNode) {

@@ -103,6 +103,7 @@ Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width
   if (missing_count == 0 || volume_.view->has_unreachable_node()) {
     co_return {};
   }
+  count_probe("fs.early_split_started");
   std::vector<RecordClaim> claims = CO_TRY(co_await write_empty_buckets(id, missing_count));
   const LockedDirectory directory = CO_TRY(co_await lock_for_maintenance(id));
   co_return co_await split_buckets(directory, {max_width}, claims, ClaimContent::kEmptyBucket);
@@ -110,6 +111,7 @@ Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width
 
 Task<Result<LockedDirectory>> BucketSplitter::lock_for_maintenance(InodeId id) {
   for (Duration timeout = kMinIndexTimeout; !volume_.view->has_unreachable_node(); timeout *= 2) {
+    count_probe("fs.maintenance_lock_requested");
     Result<LockedDirectory> locked = co_await directories_.lock(id, LockMode::kExclusive, timeout);
     if (locked || locked.error().code != ETIMEDOUT) {
       co_return locked;
