@@ -141,6 +141,14 @@ void check_damage(const Json& status, Problems& problems) {
   }
 }
 
+void check_spare_space(const Json& status, Problems& problems) {
+  if (status.value("is_spare_space_exhausted", false)) {
+    problems.push_back({Severity::kCritical, "no_spare_space",
+                        "a recovery, a mount or a write waits for spare space; see `rollfs node "
+                        "end-quarantine --help`"});
+  }
+}
+
 }  // namespace
 
 Result<Json> request_status_with_health(const std::filesystem::path& mountpoint) {
@@ -173,6 +181,7 @@ Json assess_health(const Json& status) {
   Problems problems;
   check_local_node(status, problems);
   check_damage(status, problems);
+  check_spare_space(status, problems);
   check_members(status, problems);
   check_versions(status.at("members"), problems);
   check_space(status, problems);

@@ -14,8 +14,9 @@ inline uint64_t get_log_copy_distance(const Superblock& superblock) {
 }
 
 // In format 2, the writes of a ring that are in flight end within this size of the completed ones.
+// It scales with the slot tables, which are most of the spare space of a converted volume.
 inline uint64_t get_log_window_size(const Superblock& superblock) {
-  return superblock.log_size / 32 / kBlockSize * kBlockSize;
+  return superblock.slot_table_size / 32 / kBlockSize * kBlockSize;
 }
 
 // The log of one slot.

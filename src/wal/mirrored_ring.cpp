@@ -241,7 +241,7 @@ Task<Result<std::optional<std::vector<LogEntry>>>> salvage_mirrored_ring(
   co_return entries;
 }
 
-// The completed writes end at most one window before the head, and not after it.
+// The completed writes end at most one window before the head, and between the tail and the head.
 Task<Result<std::vector<DiskRange>>> find_last_write_window(LogLocation log, uint64_t log_id) {
   const uint64_t ring_size = get_mirrored_ring_size(log.superblock);
   RingImage image(log);
@@ -253,7 +253,8 @@ Task<Result<std::vector<DiskRange>>> find_last_write_window(LogLocation log, uin
   const uint64_t window_size = get_log_window_size(log.superblock);
   const uint64_t head_position = image.find_head_position(log_id);
   const uint64_t end_position = head_position + window_size;
-  for (uint64_t position = head_position - std::min(head_position, window_size);
+  for (uint64_t position = std::max(head_position - std::min(head_position, window_size),
+                                    image.find_tail_position(log_id));
        position < end_position; position += ranges.back().size) {
     const uint64_t ring_offset = position % ring_size;
     ranges.push_back({get_mirrored_ring_offset(log.superblock, log.slot, 1) + ring_offset,

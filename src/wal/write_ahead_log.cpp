@@ -13,11 +13,26 @@ namespace {
 
 // A lock that covers one of the sectors cannot move until the whole write has completed.
 constexpr uint64_t kMaxHomeWriteSize = 32 * kKiB;
+// A pause of the disk or a path failover redirects each home write that is in flight.
+constexpr size_t kMaxCheckpointWriteCount = 64;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
 constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
+
+using SectorIterator = std::vector<SectorPtr>::iterator;
+
+// Returns the end of the adjacent sectors that share a home write with `first`.
+SectorIterator find_write_end(SectorIterator first, SectorIterator end, uint64_t sector_size) {
+  auto last = std::next(first);
+  for (uint64_t size = sector_size; last != end && size < kMaxHomeWriteSize &&
+                                    (*last)->get_offset() == (*first)->get_offset() + size;
+       size += sector_size) {
+    ++last;
+  }
+  return last;
+}
 
 }  // namespace
 
@@ -67,6 +82,14 @@ Task<Result<>> WriteAheadLog::close() {
     co_return result;
   }
   co_return co_await close_log(location_, header_);
+}
+
+void WriteAheadLog::set_redirection_budget(RedirectionBudget budget) {
+  budget_ = budget;
+  committer_wakeup_.notify_all();
+  if (needs_early_checkpoint()) {
+    checkpointer_wakeup_.notify_all();
+  }
 }
 
 Task<Result<std::vector<SectorPtr>>> WriteAheadLog::load_sectors(uint64_t offset, size_t count) {
@@ -319,6 +342,7 @@ Task<Result<>> WriteAheadLog::wait_until_durable(uint64_t sequence) {
 // checkpoint.
 bool WriteAheadLog::can_seal() const {
   return next_sequence_ - durable_sequence_ <= kMaxEntriesInFlight &&
+         logged_regions_.size() < budget_.region_count &&
          head_position_ - header_.tail_position <= get_log_ring_size(superblock_) / 4;
 }
 
@@ -394,6 +418,9 @@ bool WriteAheadLog::try_seal_transaction() {
       ++sector->logged_.version;
       sector->logged_sequence_ = entry.sequence;
       entry.updates.push_back({sector->offset_, sector->logged_});
+      if (header_.has_format_2()) {
+        logged_regions_[sector->offset_ / budget_.region_size] = entry.sequence;
+      }
     }
   }
   updated_sectors_.clear();
@@ -585,13 +612,7 @@ Task<Result<>> WriteAheadLog::write_all_home(std::vector<SectorPtr> sectors) {
 // `sectors` is sorted by offset.
 void WriteAheadLog::start_home_writes(std::vector<SectorPtr> sectors) {
   for (auto first = sectors.begin(); first != sectors.end();) {
-    auto last = std::next(first);
-    for (uint64_t size = superblock_.sector_size;
-         last != sectors.end() && size < kMaxHomeWriteSize &&
-         (*last)->offset_ == (*first)->offset_ + size;
-         size += superblock_.sector_size) {
-      ++last;
-    }
+    const auto last = find_write_end(first, sectors.end(), superblock_.sector_size);
     tasks_.spawn(run_home_write({std::exchange(first, last), last}));
   }
 }
@@ -675,7 +696,8 @@ Task<Result<>> WriteAheadLog::trim_ring() {
 }
 
 bool WriteAheadLog::needs_early_checkpoint() const {
-  return head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8;
+  return head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 8 ||
+         logged_regions_.size() > budget_.region_count / 2;
 }
 
 // Other nodes go on from what this one has written, so it watches for a restore while it is idle.
@@ -707,6 +729,18 @@ Task<> WriteAheadLog::run_checkpointer() {
   }
 }
 
+Task<Result<>> WriteAheadLog::write_home_in_batches(std::vector<SectorPtr> sectors) {
+  std::ranges::sort(sectors, {}, &Sector::offset_);
+  for (auto first = sectors.begin(); first != sectors.end();) {
+    auto last = first;
+    for (size_t count = 0; count < kMaxCheckpointWriteCount && last != sectors.end(); ++count) {
+      last = find_write_end(last, sectors.end(), superblock_.sector_size);
+    }
+    CO_TRY(co_await write_all_home({std::exchange(first, last), last}));
+  }
+  co_return {};
+}
+
 Task<Result<>> WriteAheadLog::write_checkpoint() {
   LogHeader header = header_;
   header.tail_position = head_position_;
@@ -714,7 +748,7 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   std::vector<SectorPtr> sectors = overwritten_sectors_;
   std::ranges::copy(std::views::values(unwritten_), std::back_inserter(sectors));
   std::vector<Task<Result<>>> steps;
-  steps.push_back(write_all_home(std::move(sectors)));
+  steps.push_back(write_home_in_batches(std::move(sectors)));
   steps.push_back(check_not_restored(location_, header_));
   CO_TRY(co_await run_all(environment_.loop, std::move(steps)));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
@@ -725,6 +759,8 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   CO_TRY(co_await device_.write_sector(superblock_.get_log_offset(location_.slot),
                                        {MetadataType::kLogHeader, 0, encode_log_header(header)}));
   header_ = std::move(header);
+  erase_if(logged_regions_,
+           [this](const auto& region) { return region.second < header_.tail_sequence; });
   committer_wakeup_.notify_all();
   home_progress_.notify_all();
   co_return {};

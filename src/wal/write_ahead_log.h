@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "format/spare_space.h"
 #include "runtime/environment.h"
 #include "runtime/task_scope.h"
 #include "wal/commit_sharing.h"
@@ -93,6 +94,9 @@ class WriteAheadLog {
   // Writes everything home and marks the log as empty. Nothing may change meanwhile.
   Task<Result<>> close();
   void set_protocol_version(ProtocolVersion version) { protocol_version_ = version; }
+  // The failure of this node redirects every sector in its log. In format 2, a checkpoint starts
+  // when they take half of `budget`, and commits wait for it once they take all.
+  void set_redirection_budget(RedirectionBudget budget);
 
   // Returns the newest state of `count` consecutive sectors, reading them if necessary.
   Task<Result<std::vector<SectorPtr>>> load_sectors(uint64_t offset, size_t count);
@@ -218,6 +222,7 @@ class WriteAheadLog {
   Task<> run_checkpointer();
   Task<Result<>> wait_for_entry();
   Task<Result<>> write_checkpoint();
+  Task<Result<>> write_home_in_batches(std::vector<SectorPtr> sectors);
   Task<Result<>> write_home(SectorPtr sector);
   Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
   void start_home_writes(std::vector<SectorPtr> sectors);
@@ -248,6 +253,10 @@ class WriteAheadLog {
   std::vector<SectorPtr> overwritten_sectors_;
   std::vector<SectorPtr> retained_sectors_;
   uint64_t next_retention_position_ = 0;  // The first entry from here on repeats those.
+
+  RedirectionBudget budget_;
+  // The last sequence that has updated each region of `budget_`, from the tail on.
+  boost::unordered_flat_map<uint64_t, uint64_t> logged_regions_;
 
   CommitSharing sharing_;
   LogHeader header_;  // As on the disk.

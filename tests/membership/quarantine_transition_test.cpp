@@ -28,9 +28,41 @@ class QuarantineTransitionTest : public testing::Test {
 
 TEST_F(QuarantineTransitionTest, ManyCloseFragmentsAreJoinedInsteadOfReleased) {
   const std::vector<DiskRange> ranges = make_ranges(10'000, 64 * kKiB);
+  const size_t max_count = get_max_withheld_range_count(view_);
   withhold_ranges(view_, ranges);
-  EXPECT_LT(view_.quarantine.withheld_ranges.size(), 1000);
+  EXPECT_EQ(view_.quarantine.withheld_ranges.size(), max_count);
   EXPECT_TRUE(are_withheld(ranges));
+}
+
+TEST_F(QuarantineTransitionTest, NoGapIsWithheldWhileTheViewHasRoom) {
+  const std::vector<DiskRange> ranges = make_ranges(1000, 64 * kKiB);
+  withhold_ranges(view_, ranges);
+  EXPECT_EQ(view_.quarantine.withheld_ranges.size(), ranges.size());
+}
+
+TEST_F(QuarantineTransitionTest, NoSlotHasItsTableInTheDestinationOfAMove) {
+  const SlotIndex slot = view_.used_slot_count = superblock_.slot_count - 1;
+  ASSERT_EQ(choose_slot(view_, superblock_, {&slot, 1}), slot);
+  const DiskRange records{superblock_.get_group_offset(1), 4 * kMiB};
+  start_redirections(view_, superblock_, {&records, 1});
+  EXPECT_EQ(choose_slot(view_, superblock_, {&slot, 1}), std::nullopt);
+}
+
+TEST_F(QuarantineTransitionTest, FailuresWithinTheirBudgetsLeaveSpareSpace) {
+  for (const uint64_t size : {kGiB, 200 * kTiB}) {
+    superblock_ = plan_layout(size, 512).value();
+    view_ = {};
+    uint64_t offset = superblock_.get_group_offset(0);
+    for (size_t failure_count = 0; failure_count < 16; ++failure_count) {
+      const RedirectionBudget budget = compute_redirection_budget(view_, superblock_);
+      std::vector<DiskRange> sectors(budget.region_count);
+      for (DiskRange& sector : sectors) {
+        sector = {offset += 4 * budget.region_size, superblock_.sector_size};
+      }
+      ASSERT_THAT(start_redirections(view_, superblock_, sectors), testing::IsEmpty());
+      finish_moves(view_, {});
+    }
+  }
 }
 
 TEST_F(QuarantineTransitionTest, AnyNumberOfDistantRangesFitsTheViewRecord) {

@@ -66,6 +66,11 @@ TEST(HealthTest, ReportsFullVolumesAndQuotas) {
               has_problem("warning", R"(directory /a\x0ab uses 100% of its quota of inodes)"));
 }
 
+TEST(HealthTest, ExhaustedSpareSpaceIsCritical) {
+  EXPECT_THAT(describe_change({{"/is_spare_space_exhausted", true}}),
+              has_problem("critical", "waits for spare space"));
+}
+
 TEST(HealthTest, CriticalProblemDecidesTheVerdict) {
   EXPECT_THAT(describe_change({{"/remaining_freeze_ms", 100},
                                {"/damaged_files/0", {{"path", "/frame"}, {"cause", "checksum"}}}}),

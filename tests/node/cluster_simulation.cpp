@@ -11,11 +11,14 @@
 #include "node/fault_trigger.h"
 #include "node/history_checker.h"
 #include "node/log_checker.h"
+#include "node/medium_faults.h"
+#include "node/quarantine_checker.h"
 #include "node/quota_checker.h"
 #include "node/random_client.h"
 #include "node/snapshot_client.h"
 #include "rpc/protocol_version.h"
 #include "sim/seeded_random.h"
+#include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
 namespace {
@@ -41,6 +44,8 @@ struct Configuration {
   bool has_quotas = false;  // Their limits are nearly reached.
   bool has_faults = false;
   bool has_gray_faults = false;
+  bool has_medium_faults = false;
+  bool is_converted = false;  // To format 2, before the load.
   bool has_snapshots = false;
   Duration snapshot_time_error{};
   bool has_upgrades = false;
@@ -146,7 +151,8 @@ class ClusterSimulation {
                             {.name_count = 2, .name_length = 20},
                             {.name_count = 3, .name_length = kMaxNameLength},
                             {.name_count = 48, .name_length = 200}};
-    workload_.starts_with_format_1 = !cluster_.get_superblock().has_format_2;
+    workload_.starts_with_format_1 =
+        !cluster_.get_superblock().has_format_2 && !configuration.is_converted;
     workload_.has_upgrades = configuration.has_upgrades;
     workload_.has_faults = configuration.has_faults || configuration.has_upgrades;
     workload_.has_snapshots = configuration.has_snapshots;
@@ -155,7 +161,7 @@ class ClusterSimulation {
     workload_.creates_after_batch = configuration.creates_after_batch;
     workload_.may_run_out_of_space = configuration.has_quotas || configuration.is_nearly_full ||
                                      configuration.orphan_batch_size == kOrphanCountToFillTable;
-    if (cluster_.get_superblock().has_format_2) {
+    if (!workload_.starts_with_format_1) {
       faults_.enable_late_writes(kMaxWriteDelay);
     }
   }
@@ -185,6 +191,7 @@ class ClusterSimulation {
       TRY(run_episode(configuration_.orphan_batch_size > 0 && episode == orphan_episode));
     }
     TRY(stop_clients());
+    cluster_.get_disk().get_sector_faults().clear_faults();
     cluster_.get_disk().release_writes();
     TRY(read_final_state());
     TRY(finish_snapshots());
@@ -197,6 +204,9 @@ class ClusterSimulation {
   Result<> prepare_volume() {
     SimulatedNode& node = cluster_.get_node(0);
     TRY(node.start());
+    if (configuration_.is_converted) {
+      TRY(node.run_task(node.get_daemon().enable_format_2()));
+    }
     TRY(Workload::create_shared_files(node));
     TRY(workload_.enable_preallocation(node));
     if (configuration_.is_nearly_full) {
@@ -214,6 +224,9 @@ class ClusterSimulation {
   // A burst of load, during which faults start; then their repair, which a fault may interrupt.
   Result<> run_episode(bool has_orphan_batch) {
     evictions_.record_members();
+    if (configuration_.has_medium_faults) {
+      inject_medium_faults(cluster_);
+    }
     const Duration start_time = start_load(has_orphan_batch);
     injected_faults_.clear();
     const size_t pause_count = pauses_.size();
@@ -390,13 +403,40 @@ class ClusterSimulation {
       faults_.heal_faults();  // Starts a node whose stop has finished.
       return std::ranges::all_of(nodes_, &LoadedNode::is_serving) && cluster_.is_stable();
     };
+    if (configuration_.is_converted) {
+      TRY(end_exhausted_quarantine(has_recovered));
+    }
     const bool is_recovered = cluster_.wait_until(has_recovered, kRecoveryTimeout);
     add_event(is_recovered ? "stable" : "not stable");
     TRY(check_node_errors(expects_no_errors));
     if (!is_recovered) {
       return make_error(ETIMEDOUT, "the cluster did not recover");
     }
-    return {};
+    return check_quarantine(*cluster_.get_node(0).get_status().view, cluster_.get_superblock());
+  }
+
+  // Some 20 failures use up the spare space of a small converted volume whose slots are all in use.
+  // That is the known issue kills_exhaust_small_converted_volume, and this is its remedy.
+  Result<> end_exhausted_quarantine(const std::function<bool()>& has_recovered) {
+    const auto find_witness = [this]() -> SimulatedNode* {
+      for (size_t index = 0; index < nodes_.size(); ++index) {
+        SimulatedNode& node = cluster_.get_node(index);
+        const auto view = nodes_[index].is_serving() ? node.get_status().view : nullptr;
+        if (view && view->quarantine.is_exhausted) {
+          return &node;
+        }
+      }
+      return nullptr;
+    };
+    cluster_.wait_until([&] { return has_recovered() || find_witness() != nullptr; },
+                        kRecoveryTimeout);
+    SimulatedNode* const witness = find_witness();
+    if (witness == nullptr) {
+      return {};
+    }
+    add_event("end the exhausted quarantine");
+    cluster_.get_disk().release_writes();
+    return end_quarantine(*witness);
   }
 
   Result<> check_node_errors(bool expects_no_errors) {
@@ -560,6 +600,22 @@ Result<uint64_t> run_gray_simulation(uint64_t seed) {
   configuration.has_gray_faults = true;
   configuration.cluster.initial_protocol.reset();
   configuration.orphan_batch_size = 0;
+  return ClusterSimulation(configuration).run();
+}
+
+Result<uint64_t> run_medium_fault_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.has_medium_faults = configuration.has_faults = true;
+  configuration.is_converted = seed % 2 == 0;
+  configuration.orphan_batch_size = 0;
+  configuration.clients_per_node = 1;
+  SimulatedClusterOptions& cluster = configuration.cluster;
+  cluster.initial_protocol.reset();
+  cluster.format = configuration.is_converted ? 1 : 2;
+  cluster.disk.size = configuration.is_nearly_full ? 64 * kMiB : kGiB;  // Both have 8 slots.
+  cluster.node_count = 5 + (seed / 2 % 3);
+  cluster.mount.filesystem.durability = DurabilityMode::kWrite;
+  cluster.frontend.has_writable_references = false;
   return ClusterSimulation(configuration).run();
 }
 

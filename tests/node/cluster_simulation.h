@@ -20,6 +20,9 @@ inline constexpr uint64_t kFirstUpgradeSeed = 1'000'000;
 Result<uint64_t> run_cluster_simulation(uint64_t seed);
 // The same, but half of the faults only slow a node down.
 Result<uint64_t> run_gray_simulation(uint64_t seed);
+// The same on a new or converted volume with nearly all slots in use, whose disk drops writes and
+// has unreadable sectors.
+Result<uint64_t> run_medium_fault_simulation(uint64_t seed);
 // The same, but the disk pauses for longer than P5 allows a call to stall.
 Result<uint64_t> run_stalling_simulation(uint64_t seed);
 // The same, but a create follows the closes of each batch of orphans.

@@ -88,6 +88,15 @@ TEST(ClusterSimulationTest, KeepsItsQuotasUnderRandomFaults) {
   EXPECT_GT(probes.get_count("fs.quota_recalled"), 0);
 }
 
+TEST(ClusterSimulationTest, KeepsItsPromisesWithFewSlotsAndMediumFaults) {
+  const ProbeCounter probes;
+  const SeedSelection selection(1, 12);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(run_medium_fault_simulation(seed)) << "seed " << seed;
+  }
+  EXPECT_GT(probes.get_count("disk.write_unverified"), 0);
+}
+
 TEST(ClusterSimulationTest, KeepsItsPromisesDuringLiveUpgrades) {
   for (uint64_t seed = kFirstUpgradeSeed + 8; seed < kFirstUpgradeSeed + 32; ++seed) {
     run_seed(seed);

@@ -186,6 +186,55 @@ class MirroredLogTest : public LogTest {
     };
   }
 
+  void check_single_damaged_sectors(bool has_hashes) {
+    const uint64_t value = fill_ring() + 3;
+    const uint64_t log_offset = superblock_.get_log_offset(kSlot);
+    const Bytes old_log = disk_.read_image(log_offset, superblock_.log_size);
+    const uint64_t tail_position = read_log_header().tail_position;
+    for (const uint64_t next_value : {value - 2, value - 1, value}) {
+      ASSERT_OK(has_hashes ? commit_hashed_value(next_value) : commit_value(next_value));
+    }
+    std::vector<uint64_t> offsets;
+    for (const size_t index : {0, 1}) {
+      offsets.push_back(get_log_header_offset(superblock_, kSlot, index));
+      for (uint64_t distance = 0; distance <= 3 * get_hashed_entry_size(); distance += GetParam()) {
+        offsets.push_back(get_ring_offset(index, tail_position + distance));
+      }
+      for (uint64_t offset = 0; has_hashes && offset < kBlockSize; offset += GetParam()) {
+        offsets.push_back((get_block_number((2 * value) + index) * kBlockSize) + offset);
+      }
+    }
+    std::set<uint64_t> unreadable_offsets;
+    const std::map<std::string, std::function<void(uint64_t)>> kinds{
+        {"bit flip", [this](uint64_t offset) { damage_byte(offset + generate_below(GetParam())); }},
+        {"zeros", [this](uint64_t offset) { erase_sector(offset); }},
+        {"misdirected write",
+         [this](uint64_t offset) {
+           disk_.write_image(offset, disk_.read_image(offset - GetParam(), GetParam()));
+         }},
+        {"lost write",
+         [&](uint64_t offset) {
+           disk_.write_image(offset, ByteSpan(old_log).subspan(
+                                         (offset - log_offset) % old_log.size(), GetParam()));
+         }},
+        {"medium error", [&](uint64_t offset) {
+           unreadable_offsets = {offset};
+           device_ = std::make_unique<BadSectorDevice>(std::move(device_), unreadable_offsets,
+                                                       kErrorMedium);
+         }}};
+    const auto restore_image = save_image(value);
+    for (const uint64_t offset : offsets) {
+      for (const auto& [kind, damage_sector] : kinds) {
+        restore_image();
+        damage_sector(offset);
+        const LogScan scan = generate_below(2) == 0 ? LogScan::kWholeRing : LogScan::kTailWindow;
+        ASSERT_OK(
+            run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot, scan)));
+        ASSERT_EQ(read_value(), value) << kind << " at " << offset;
+      }
+    }
+  }
+
   uint64_t hashed_log_id_ = 0;
   uint64_t hashed_entry_count_ = 0;  // Of that log.
 };
@@ -206,6 +255,18 @@ TEST_P(MirroredLogTest, CommitTakesOneRoundTripAfterItsBlocks) {
     ASSERT_OK(run_task(log_->commit()));
     EXPECT_EQ((simulator_->get_elapsed_time() - start_time) / kLatency, round_trip_count);
     EXPECT_EQ(disk_.get_statistics().write_count - write_count, 1 + round_trip_count);
+  }
+}
+
+TEST_P(MirroredLogTest, LogStaysWithinItsRedirectionBudget) {
+  constexpr size_t kBudget = 16;
+  log_->set_redirection_budget({.region_size = GetParam(), .region_count = kBudget});
+  const std::vector<SectorPtr> sectors =
+      require_value(run_task(log_->load_sectors(get_sector_offset(0), 10 * kBudget)));
+  for (const SectorPtr& sector : sectors) {
+    update_sector(sector, "1");
+    ASSERT_OK(run_task(log_->commit()));
+    ASSERT_LE(log_->get_durable_sequence() - log_->get_settled_sequence(), kBudget);
   }
 }
 
@@ -282,53 +343,12 @@ TEST_P(MirroredLogTest, LastWriteWindowCoversTheWritesInFlightOfALargeEntry) {
   }
 }
 
+TEST_P(MirroredLogTest, OneDamagedSectorOfTheLogLosesNothing) {
+  check_single_damaged_sectors(/*has_hashes=*/false);
+}
+
 TEST_P(MirroredLogTest, OneDamagedSectorOfTheLogOrTheLastHashedBlocksLosesNothing) {
-  const uint64_t value = fill_ring() + 3;
-  const uint64_t log_offset = superblock_.get_log_offset(kSlot);
-  const Bytes old_log = disk_.read_image(log_offset, superblock_.log_size);
-  const uint64_t tail_position = read_log_header().tail_position;
-  for (const uint64_t next_value : {value - 2, value - 1, value}) {
-    ASSERT_OK(commit_hashed_value(next_value));
-  }
-  std::vector<uint64_t> offsets;
-  for (const size_t index : {0, 1}) {
-    offsets.push_back(get_log_header_offset(superblock_, kSlot, index));
-    for (uint64_t distance = 0; distance <= 3 * get_hashed_entry_size(); distance += GetParam()) {
-      offsets.push_back(get_ring_offset(index, tail_position + distance));
-    }
-    for (uint64_t offset = 0; offset < kBlockSize; offset += GetParam()) {
-      offsets.push_back((get_block_number((2 * value) + index) * kBlockSize) + offset);
-    }
-  }
-  std::set<uint64_t> unreadable_offsets;
-  const std::map<std::string, std::function<void(uint64_t)>> kinds{
-      {"bit flip", [this](uint64_t offset) { damage_byte(offset + generate_below(GetParam())); }},
-      {"zeros", [this](uint64_t offset) { erase_sector(offset); }},
-      {"misdirected write",
-       [this](uint64_t offset) {
-         disk_.write_image(offset, disk_.read_image(offset - GetParam(), GetParam()));
-       }},
-      {"lost write",
-       [&](uint64_t offset) {
-         disk_.write_image(
-             offset, ByteSpan(old_log).subspan((offset - log_offset) % old_log.size(), GetParam()));
-       }},
-      {"medium error", [&](uint64_t offset) {
-         unreadable_offsets = {offset};
-         device_ = std::make_unique<BadSectorDevice>(std::move(device_), unreadable_offsets,
-                                                     kErrorMedium);
-       }}};
-  const auto restore_image = save_image(value);
-  for (const uint64_t offset : offsets) {
-    for (const auto& [kind, damage_sector] : kinds) {
-      restore_image();
-      damage_sector(offset);
-      const LogScan scan = generate_below(2) == 0 ? LogScan::kWholeRing : LogScan::kTailWindow;
-      ASSERT_OK(
-          run_task(replay_log(process_.get_environment(), *device_, superblock_, kSlot, scan)));
-      ASSERT_EQ(read_value(), value) << kind << " at " << offset;
-    }
-  }
+  check_single_damaged_sectors(/*has_hashes=*/true);
 }
 
 TEST_P(MirroredLogTest, DamageToBothCopiesOfASectorFailsTheReplayUntilASalvage) {

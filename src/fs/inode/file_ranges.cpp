@@ -173,13 +173,18 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
 Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
                                             QuotaReservation& quota) {
   CO_TRY(co_await inode.extents.load(begin - std::min<uint64_t>(begin, 1), end));
+  UnwrittenBlocks unwritten = space_.make_unwritten_blocks();
   while (begin < end) {
-    Reservation reservation =
-        CO_TRY(co_await space_.reserve_up_to(std::min(end - begin, kMaxAllocationBlockCount)));
+    Reservation reservation = CO_TRY(co_await space_.reserve_unwritten(
+        std::min(end - begin, kMaxAllocationBlockCount), unwritten));
+    const BlockRanges ranges =
+        unwritten.get_range_count() > 0
+            ? unwritten.allocate_ranges(kMaxAllocationExtentCount)
+            : space_.get_blocks().allocate(
+                  reservation, reservation.get_count() - SpaceManager::kMetadataBlockCount,
+                  choose_goal(inode, begin), kMaxAllocationExtentCount);
     Extents extents;
-    for (const BlockRange& range : space_.get_blocks().allocate(
-             reservation, reservation.get_count() - SpaceManager::kMetadataBlockCount,
-             choose_goal(inode, begin), kMaxAllocationExtentCount)) {
+    for (const BlockRange& range : ranges) {
       extents.push_back({begin, static_cast<uint32_t>(range.count), range.first, true});
       begin += range.count;
     }

@@ -34,6 +34,32 @@ Reservation Reservation::split_off(uint64_t count) {
   return part;
 }
 
+UnwrittenBlocks::~UnwrittenBlocks() {
+  for (const OwnedRange& range : ranges_) {
+    pool_.add_claimed(range);
+  }
+}
+
+void UnwrittenBlocks::add_claimed(OwnedRange range) {
+  if (!ranges_.empty() && ranges_.back().first + ranges_.back().count == range.first) {
+    table_.erase(range.position);
+    range = {ranges_.back().first, ranges_.back().count + range.count, ranges_.back().position};
+    ranges_.pop_back();
+  }
+  table_.replace(range.position,
+                 BlockPool::make_entry(range.first, range.count, /*is_surplus=*/true));
+  ranges_.push_back(range);
+}
+
+BlockRanges UnwrittenBlocks::allocate_ranges(size_t max_range_count) {
+  BlockRanges allocated;
+  for (; !ranges_.empty() && allocated.size() < max_range_count; ranges_.pop_front()) {
+    pool_.reallocate(ranges_.front());
+    allocated.push_back({ranges_.front().first, ranges_.front().count});
+  }
+  return allocated;
+}
+
 SlotEntry BlockPool::make_entry(BlockNumber first, uint64_t count, bool is_surplus) {
   return {is_surplus ? SlotEntryKind::kSurplusBlocks : SlotEntryKind::kFreeBlocks, first,
           static_cast<uint32_t>(count)};
@@ -152,7 +178,8 @@ void BlockPool::free(BlockRange range, EpochRange epochs) {
   }
   quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
-  if (volume_.has_format_2() && free_count_ + quarantined_count_ > reserved_count_ + max_count_) {
+  if (volume_.has_format_2() && (free_count_ + quarantined_count_ > reserved_count_ + max_count_ ||
+                                 ranges_.size() + quarantine_.size() > kMaxRecycledRangeCount)) {
     table_.replace(quarantine_.back().range.position,
                    make_entry(range.first, range.count, /*is_surplus=*/true));
   }

@@ -47,11 +47,35 @@ struct BlockRange {
 
 using BlockRanges = boost::container::small_vector<BlockRange, 2>;
 
+// Blocks for unwritten extents. No write to them can be in flight, so they bypass the pool, and a
+// failure does not withhold them. Destruction has the rest returned to the groups.
+class UnwrittenBlocks {
+ public:
+  UnwrittenBlocks(BlockPool& pool, SlotTable& table) : pool_(pool), table_(table) {}
+  UnwrittenBlocks(const UnwrittenBlocks&) = delete;
+  UnwrittenBlocks& operator=(const UnwrittenBlocks&) = delete;
+  ~UnwrittenBlocks();
+
+  [[nodiscard]] size_t get_range_count() const { return ranges_.size(); }
+  // Call it in the step that claims `range`.
+  void add_claimed(OwnedRange range);
+  // Allocates the first `max_range_count` ranges, or all.
+  BlockRanges allocate_ranges(size_t max_range_count);
+
+ private:
+  BlockPool& pool_;
+  SlotTable& table_;
+  std::deque<OwnedRange> ranges_;
+};
+
 class BlockPool {
  public:
   static constexpr size_t kMaxReservedEntryCount = 2048;
+  // The view lists the ranges that a failure withholds, and has room for about 1,800.
+  static constexpr size_t kMaxRecycledRangeCount = 512;
 
-  // Freed blocks beyond `max_count` bypass the pool, so that a failure does not withhold them.
+  // Freed blocks beyond `max_count` or kMaxRecycledRangeCount bypass the pool, so that a failure
+  // does not withhold them.
   BlockPool(Volume& volume, SlotTable& table, SnapshotRetention& retention, uint64_t max_count)
       : volume_(volume),
         superblock_(volume.superblock),
@@ -118,6 +142,7 @@ class BlockPool {
 
  private:
   friend class Reservation;
+  friend class UnwrittenBlocks;
 
   struct QuarantinedRange {
     OwnedRange range;

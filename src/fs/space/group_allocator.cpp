@@ -294,7 +294,8 @@ Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const 
   }
   const uint64_t count = cursor.missing_count = std::min(request.count, claimable_count);
   BitmapSectors sectors;
-  for (bool has_wrapped = false; cursor.missing_count > 0;) {
+  for (bool has_wrapped = false;
+       cursor.missing_count > 0 && cursor.range_count < request.max_range_count;) {
     if (cursor.sector_index >= superblock_.get_bitmap_sector_count(request.kind)) {
       if (std::exchange(has_wrapped, true)) {
         co_return make_error(kErrorCorrupt, "the header counts {} free units that the bitmap lacks",
@@ -334,7 +335,8 @@ void GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sect
 
   bool has_skipped_blocks = cursor.sector_index != summary.first_free_sector;
   uint64_t bit = 0;
-  while (bit < bit_count && cursor.missing_count > 0 && volume_.log.has_capacity()) {
+  while (bit < bit_count && cursor.missing_count > 0 &&
+         cursor.range_count < request.max_range_count && volume_.log.has_capacity()) {
     if (test_bit(bitmap, bit)) {
       ++bit;
       continue;
@@ -357,6 +359,7 @@ void GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sect
     bit += range.count;
     cursor.missing_count -= range.count;
     summary.free_count -= range.count;
+    ++cursor.range_count;
     request.accept_range(range);
   }
   if (bit == bit_count) {

@@ -22,6 +22,7 @@ class GroupAllocator : private LockHooks {
     uint64_t count = 0;
     bool may_use_reserve = false;
     uint64_t kept_count = 0;  // With `may_use_reserve`: what it leaves in each group.
+    size_t max_range_count = SIZE_MAX;
     // Receives each range in the step that enters it in the slot table. Records come one by one.
     std::function<void(OwnedRange)> accept_range;
   };
@@ -54,6 +55,7 @@ class GroupAllocator : private LockHooks {
     const Quarantine& quarantine;
     uint64_t sector_index = 0;  // Of the bitmap.
     uint64_t missing_count = 0;
+    size_t range_count = 0;
   };
 
   // Bitmap sectors by their index in the bitmap.

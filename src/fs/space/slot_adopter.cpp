@@ -93,7 +93,7 @@ void SlotAdopter::take_entry(TablePosition position) {
 }
 
 void SlotAdopter::handle_view_change() {
-  space_.get_grace_period().apply_view(volume_.view);
+  space_.apply_view();
   is_scan_due_ = true;
   view_changed_.notify_all();
 }

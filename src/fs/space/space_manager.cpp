@@ -113,7 +113,8 @@ SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
       groups_(volume, table),
       records_(volume, table),
       blocks_(volume, table, retention_,
-              choose_block_batch_size(volume.superblock) * kMaxBatchesPerPool),
+              std::min(choose_block_batch_size(volume.superblock) * kMaxBatchesPerPool,
+                       kMaxBlockBatchSize)),
       block_batch_size_(choose_block_batch_size(volume.superblock)),
       record_batch_size_(choose_batch_size(volume.superblock, UnitKind::kRecord, 16, 128)),
       tasks_(volume.get_loop()) {
@@ -123,6 +124,11 @@ SpaceManager::SpaceManager(Volume& volume, SlotTable& table)
 void SpaceManager::start() {
   tasks_.spawn(run_maintenance());
   tasks_.spawn(run_publisher());
+}
+
+void SpaceManager::apply_view() {
+  grace_period_.apply_view(volume_.view);
+  volume_.log.set_redirection_budget(compute_redirection_budget(*volume_.view, volume_.superblock));
 }
 
 Task<Result<>> SpaceManager::return_surplus_blocks() {
@@ -263,6 +269,37 @@ void SpaceManager::record_demand(UnitKind kind, bool is_growth) {
   if (is_low(kind)) {
     request_maintenance();
   }
+}
+
+// Format 1 has no kind of entry for `unwritten`.
+Task<Result<Reservation>> SpaceManager::reserve_unwritten(uint64_t max_data_block_count,
+                                                          UnwrittenBlocks& unwritten) {
+  if (!volume_.has_format_2()) {
+    co_return co_await reserve_up_to(max_data_block_count);
+  }
+  if (unwritten.get_range_count() > 0) {
+    co_return co_await reserve(0, SpacePriority::kGrowth);
+  }
+  if (max_data_block_count > block_batch_size_ &&
+      !has_units(UnitKind::kBlock, max_data_block_count + kMetadataBlockCount)) {
+    // Before the claim, which can take all other free blocks.
+    Reservation reservation = CO_TRY(co_await reserve(0, SpacePriority::kGrowth));
+    CO_TRY(co_await claim_unwritten(max_data_block_count, unwritten));
+    if (unwritten.get_range_count() > 0) {
+      CO_TRY(co_await wait_for_admission(SpacePriority::kGrowth));
+      co_return reservation;
+    }
+  }
+  const uint64_t available_count = std::max(blocks_.get_available_count(), kMetadataBlockCount);
+  co_return co_await reserve_up_to(std::min(
+      max_data_block_count, std::max(block_batch_size_, available_count - kMetadataBlockCount)));
+}
+
+Task<Result<>> SpaceManager::claim_unwritten(uint64_t max_count, UnwrittenBlocks& unwritten) {
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
+  const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
+  CO_TRY(co_await claim_blocks(max_count, /*may_use_reserve=*/false, /*kept_count=*/0, &unwritten));
+  co_return {};
 }
 
 // Claims few fragments, because many small free ranges would overflow the slot table.
@@ -604,7 +641,7 @@ Task<Result<bool>> SpaceManager::claim_until_available(UnitKind kind, uint64_t c
 // Copy-on-write takes a block from the reserve of one group and frees one in another. Growth would
 // drain the reserve through such blocks, unless it also respected the total of the volume.
 Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_reserve,
-                                                  uint64_t kept_count) {
+                                                  uint64_t kept_count, UnwrittenBlocks* unwritten) {
   if (!may_use_reserve && (volume_.get_loop().get_time() >= next_usage_check_ ||
                            grace_period_.get_claimed_block_count() > 0)) {
     const int64_t free_count = CO_TRY(co_await read_unclaimed_block_count());
@@ -622,7 +659,10 @@ Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_r
       {.count = count,
        .may_use_reserve = may_use_reserve,
        .kept_count = kept_count,
-       .accept_range = [this](OwnedRange range) { blocks_.add_claimed(range); }});
+       .max_range_count = unwritten != nullptr ? kMaxFragmentCount / 4 : SIZE_MAX,
+       .accept_range = [&](OwnedRange range) {
+         unwritten != nullptr ? unwritten->add_claimed(range) : blocks_.add_claimed(range);
+       }});
   if (claimed_count.value_or(0) < count) {
     next_usage_check_ = TimePoint::min();
   }

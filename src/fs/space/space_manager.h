@@ -39,6 +39,7 @@ class SpaceManager : private LockHooks {
   SpaceManager(Volume& volume, SlotTable& table);
 
   void start();
+  void apply_view();
   // Returns the blocks of a large removal to the groups. Other operations can run meanwhile.
   Task<Result<>> return_surplus_blocks();
   // Ends the background work and returns all unused space to the groups.
@@ -49,8 +50,11 @@ class SpaceManager : private LockHooks {
   Task<Result<Reservation>> reserve(uint64_t data_block_count, SpacePriority priority);
   // Returns nothing if reserve() might have to wait or fail.
   std::optional<Reservation> try_reserve(uint64_t data_block_count, SpacePriority priority);
-  // As reserve() with kGrowth, for between 1 and `max_data_block_count` blocks.
-  Task<Result<Reservation>> reserve_up_to(uint64_t max_data_block_count);
+  // As reserve() with kGrowth, for between 1 and `max_data_block_count` unwritten blocks. Unless
+  // `unwritten` has some of them afterward, the result covers them.
+  Task<Result<Reservation>> reserve_unwritten(uint64_t max_data_block_count,
+                                              UnwrittenBlocks& unwritten);
+  UnwrittenBlocks make_unwritten_blocks() { return {blocks_, table_}; }
   // As reserve(), for two steps that together free as many data blocks as they allocate. Succeeds
   // on a full volume. Until it destroys the result, the caller must not reserve again.
   Task<Result<BorrowedBlocks>> borrow_blocks(uint64_t data_block_count);
@@ -139,6 +143,8 @@ class SpaceManager : private LockHooks {
   Task<Result<LockGuard>> lock_space(LockMode mode);
 
   Task<Result<Reservation>> wait_and_reserve(uint64_t count, SpacePriority priority);
+  Task<Result<Reservation>> reserve_up_to(uint64_t max_data_block_count);
+  Task<Result<>> claim_unwritten(uint64_t max_count, UnwrittenBlocks& unwritten);
   [[nodiscard]] uint64_t get_headroom(SpacePriority priority) const;
   bool needs_refill(uint64_t count, SpacePriority priority);
   void record_demand(UnitKind kind, bool is_growth);
@@ -164,8 +170,8 @@ class SpaceManager : private LockHooks {
   Task<bool> wait_for_recovered_space(std::optional<TimePoint>& deadline);
   Task<Result<bool>> claim_until_available(UnitKind kind, uint64_t count, bool may_use_reserve,
                                            uint64_t kept_count = 0);
-  Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve,
-                                      uint64_t kept_count = 0);
+  Task<Result<uint64_t>> claim_blocks(uint64_t count, bool may_use_reserve, uint64_t kept_count = 0,
+                                      UnwrittenBlocks* unwritten = nullptr);
   Task<Result<int64_t>> read_free_block_count();
   Task<Result<int64_t>> read_unclaimed_block_count();  // Less what absent mounts need.
 

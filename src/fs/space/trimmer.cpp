@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kStepDuration = 1s;
 // These bound the wait of other nodes for the group, and what a failure withholds.
-constexpr uint64_t kMaxBatchBlockCount = kGiB / kBlockSize;
+// A failure withholds a batch.
+constexpr uint64_t kMaxBatchBlockCount = 64 * kMiB / kBlockSize;
 constexpr size_t kMaxBatchRangeCount = 32;
 constexpr uint64_t kMinBatchCountPerGroup = 4;
 

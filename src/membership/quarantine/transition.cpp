@@ -1,55 +1,14 @@
 #include "membership/quarantine/transition.h"
 
-#include "format/view_codec.h"
-
 namespace rollfs {
 namespace {
 
 using std::chrono::seconds;
 
-constexpr uint64_t kMaxSmallGapSize = kMiB;
-// Sectors are redirected together with the gap between them, if that is at most this part of the
-// spare region.
-constexpr uint64_t kSpareSizePerGapByte = 8192;
-// The shares of the two lists in the rest of the view record. New members need the remainder.
-constexpr size_t kWithheldEighths = 1;
-constexpr size_t kRedirectionEighths = 5;
-
-size_t get_max_entry_count(const View& view, size_t eighths) {
-  const size_t used_size = get_max_view_record_size(view) - get_encoded_size(view.quarantine);
-  const size_t free_size = kViewCopySize - std::min(used_size, kViewCopySize);
-  return std::max<size_t>(free_size * eighths / 8 / kMaxQuarantineEntrySize, 1);
-}
-
-// Members take the last quarter of the slots only when no other one is free.
-SlotIndex get_first_spare_slot(const View& view, const Superblock& superblock) {
-  return std::max<SlotIndex>(view.used_slot_count, superblock.slot_count / 4 * 3);
-}
-
-DiskRange get_table_range(const Superblock& superblock, SlotIndex slot) {
-  return {superblock.get_slot_table_offset(slot), superblock.slot_table_size};
-}
-
-std::vector<DiskRange> list_unavailable_ranges(const Quarantine& quarantine) {
-  std::vector<DiskRange> ranges(quarantine.withheld_ranges.begin(),
-                                quarantine.withheld_ranges.end());
-  for (const Redirection& redirection : quarantine.redirections) {
-    ranges.push_back({redirection.location, redirection.size});
-    if (redirection.is_moving()) {
-      ranges.push_back({redirection.destination, redirection.size});
-    }
-  }
-  return merge_ranges(std::move(ranges));
-}
-
 class SpareAllocator {
  public:
-  SpareAllocator(const View& view, const Superblock& superblock) {
-    const std::vector<DiskRange> unavailable_ranges = list_unavailable_ranges(view.quarantine);
-    for (const DiskRange& area : list_spare_areas(view, superblock)) {
-      std::ranges::copy(list_gaps(unavailable_ranges, area), std::back_inserter(free_ranges_));
-    }
-  }
+  SpareAllocator(const View& view, const Superblock& superblock)
+      : free_ranges_(list_free_spare_ranges(view, superblock)) {}
 
   // Returns 0 if no free range has `size` bytes.
   uint64_t allocate(uint64_t size) {
@@ -82,8 +41,8 @@ void join_neighbors(std::vector<WithheldRange>& ranges, Predicate should_join) {
   ranges = std::move(joined);
 }
 
-// Fills the smallest gaps of up to `max_gap_size`, until `max_count` ranges remain.
-void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count, uint64_t max_gap_size) {
+// Fills the smallest gaps, until `max_count` ranges remain.
+void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count) {
   if (ranges.size() <= max_count) {
     return;
   }
@@ -92,9 +51,12 @@ void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count, uint64_t ma
     gap_sizes.push_back(ranges[index].offset - ranges[index - 1].get_end());
   }
   std::ranges::sort(gap_sizes);
-  max_gap_size = std::min(max_gap_size, gap_sizes[ranges.size() - max_count - 1]);
+  gap_sizes.resize(ranges.size() - max_count);
+  const uint64_t max_gap_size = gap_sizes.back();
+  auto largest_gap_count = std::ranges::count(gap_sizes, max_gap_size);
   join_neighbors(ranges, [&](const DiskRange& left, const DiskRange& right) {
-    return right.offset - left.get_end() <= max_gap_size;
+    const uint64_t gap_size = right.offset - left.get_end();
+    return gap_size < max_gap_size || (gap_size == max_gap_size && largest_gap_count-- > 0);
   });
 }
 
@@ -102,10 +64,11 @@ void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count, uint64_t ma
 // groups, a gap could contain a superblock or spare space.
 std::vector<DiskRange> join_close_ranges(std::span<const DiskRange> ranges,
                                          const Superblock& superblock) {
+  const uint64_t max_gap_size = get_max_redirected_gap_size(superblock);
   std::vector<DiskRange> joined;
   for (const DiskRange& range : ranges) {
     if (!joined.empty() && joined.back().offset >= superblock.get_group_offset(0) &&
-        range.offset - joined.back().get_end() <= superblock.spare_size / kSpareSizePerGapByte) {
+        range.offset - joined.back().get_end() <= max_gap_size) {
       joined.back().size = range.get_end() - joined.back().offset;
     } else {
       joined.push_back(range);
@@ -116,23 +79,8 @@ std::vector<DiskRange> join_close_ranges(std::span<const DiskRange> ranges,
 
 }  // namespace
 
-std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock) {
-  std::vector<DiskRange> areas;
-  for (uint64_t position = 0; position < superblock.spare_size; position += kMiB) {
-    areas.push_back({superblock.get_spare_offset() + position, kMiB});
-  }
-  const uint64_t padding_offset = superblock.get_slot_header_offset(superblock.slot_count);
-  if (const uint64_t end = superblock.get_backup_offset().value_or(0); padding_offset < end) {
-    areas.push_back({padding_offset, end - padding_offset});
-  }
-  for (SlotIndex slot = superblock.slot_count; slot > get_first_spare_slot(view, superblock);) {
-    areas.push_back(get_table_range(superblock, --slot));
-  }
-  return areas;
-}
-
 void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
-  const size_t max_count = get_max_entry_count(next, kWithheldEighths);
+  const size_t max_count = get_max_withheld_range_count(next);
   std::vector<WithheldRange>& withheld = next.quarantine.withheld_ranges;
   for (const DiskRange& range : ranges) {
     withheld.push_back({range, next.quarantine.time});
@@ -142,14 +90,12 @@ void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
     return left.get_end() > right.offset ||
            (left.get_end() == right.offset && left.start_time == right.start_time);
   });
-  // The pool of one node can have hundreds of fragments, which would soon force large gaps.
-  fill_gaps(withheld, divide_rounding_up(max_count, 4), kMaxSmallGapSize);
-  fill_gaps(withheld, max_count, UINT64_MAX);
+  fill_gaps(withheld, max_count);
 }
 
 std::vector<DiskRange> start_redirections(View& next, const Superblock& superblock,
                                           std::span<const DiskRange> ranges) {
-  const size_t max_count = get_max_entry_count(next, kRedirectionEighths);
+  const size_t max_count = get_max_redirection_count(next);
   std::vector<Redirection>& redirections = next.quarantine.redirections;
   SpareAllocator allocator(next, superblock);
   std::vector<Redirection> added;

@@ -1,14 +1,9 @@
 // The changes of the quarantine from one view to the next. Performs no I/O.
 #pragma once
 
-#include "format/superblock.h"
-#include "format/view.h"
+#include "format/spare_space.h"
 
 namespace rollfs {
-
-// Returns the spare region, the padding before the backup superblock, and the tables of slots that
-// were never used, in the order of allocation. No area exceeds 4 MiB.
-std::vector<DiskRange> list_spare_areas(const View& view, const Superblock& superblock);
 
 // If the list becomes too long, it also withholds the smallest gaps between the ranges.
 void withhold_ranges(View& next, std::span<const DiskRange> ranges);
