@@ -15,6 +15,8 @@ the death of a node.
 **Open:** until the node rejoins, only its write intent shows the loss, and no list leads from a directory to the intents. That needs a new kind of entry in the
 slot table, and so a new disk format. See `known_issues/data/directory_rename_after_kill_publishes_loss.py`.
 
+Only the last parent leads from a file to a directory, so other hard links are not covered either: `hard_link_directory_rename_publishes_loss.py` beside it.
+
 **Cost:** Each rename of a directory that has ever been above such a file reads the inodes in it (counted). Other renames are unaffected.
 
 **Test:** `tests/scenarios/regressions/mapping/remote_directory_rename_publishes_loss.py` and a case of `WriteIntentTest`.

@@ -9,6 +9,9 @@
 **Fix:** Before it ends a loss of deferred writes or of stores, the request is noted in the recovery record, and each repetition fails. A synchronous write or
 copy no longer acknowledges any loss.
 
+The first version failed such an FSYNC before it had waited for the scans of `DroppedPageMonitor`, which then reported the loss to the next one too. A loss that
+`StoreErrors` lists now fails only the reply.
+
 **Cost:** None.
 
 **Test:** `tests/scenarios/regressions/recovery/repeated_fsync_hides_loss.py`.

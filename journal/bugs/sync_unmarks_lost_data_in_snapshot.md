@@ -6,7 +6,7 @@
 
 **Cause:** The lost offset was changed in place, as a field that no snapshot reads.
 
-**Fix:** `Inode::set_lost_offset` copies the record for the snapshots. An acceptance, a truncation, an overwrite and the withdrawal at a rejoin all use it. A
+**Fix:** `Inode::set_lost_offset` copies the record for the snapshots. An acceptance, a truncation and the withdrawal at a rejoin all use it. A
 node also records no intent in a record that a snapshot still reads, which could happen if a snapshot overtook a long truncation.
 
 **Cost:** One copy of the record for each mark that ends under a snapshot (counted).

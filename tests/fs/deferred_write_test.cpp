@@ -220,22 +220,16 @@ TEST_F(DeferredWriteTest, EmptyFileHasNoIntent) {
   EXPECT_EQ(read_lost_offset(), std::nullopt);
 }
 
-TEST_F(DeferredWriteTest, OverwriteAdvancesTheLostOffsetAndEndsTheLoss) {
+TEST_F(DeferredWriteTest, OverwriteKeepsTheLoss) {
   start_deferring_cluster();
   ASSERT_TRUE(start_appending());
   cluster_->advance_clock(100ms);
   kill_node(0);
   ASSERT_EQ(read_lost_offset(), 0);
   SimulatedNode& node = get_node(1);
-  ASSERT_OK(node.write_data(file_, 160, std::string(40, 'a')));
-  ASSERT_OK(node.write_data(file_, 100, std::string(50, 'a')));
+  ASSERT_OK(node.write_data(file_, 0, std::string(300, 'a')));
   EXPECT_EQ(read_lost_offset(), 0);
-  ASSERT_OK(node.write_data(file_, 0, std::string(100, 'a')));
-  EXPECT_EQ(read_lost_offset(), 150);
   EXPECT_EQ(get_error_code(node.rename_file("/file", "/renamed")), EIO);
-  ASSERT_OK(node.write_data(file_, 150, std::string(10, 'a')));
-  EXPECT_OK(node.rename_file("/file", "/renamed"));
-  EXPECT_TRUE(has_content(get_node(2).read_file("/renamed"), std::string(200, 'a')));
 }
 
 TEST_F(DeferredWriteTest, SynchronousWriteFailsWithoutEffectIfItWouldBeUnreadable) {
@@ -252,6 +246,7 @@ TEST_F(DeferredWriteTest, SynchronousWriteFailsWithoutEffectIfItWouldBeUnreadabl
   EXPECT_EQ(write_synchronously(0, /*is_append=*/true), EIO);
   EXPECT_EQ(write_synchronously(1, /*is_append=*/false), EIO);
   EXPECT_EQ(require_value(node.get_attributes(file_)).size, model_.size());
+  accept_loss();
   EXPECT_EQ(write_synchronously(0, /*is_append=*/false), 0);
   EXPECT_TRUE(has_content(get_node(2).read_file("/file"), model_));
 }

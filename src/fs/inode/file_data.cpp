@@ -375,7 +375,7 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
     co_return false;
   }
   if (options.must_be_readable) {
-    CO_TRY(inode.check_readable(options.is_append ? kMaxFileSize : offset));
+    CO_TRY(inode.check_readable(offset + data.size()));
   }
   if (inode.get_fields().has_extents_past_end || inode.get_fields().has_unfinished_hole()) {
     CO_TRY(co_await finish_truncation(inode));
@@ -409,8 +409,6 @@ Task<Result<bool>> FileData::stage_write(Inode& inode, uint64_t offset, ByteSpan
   record_write(inode, offset + data.size(), options);
   if (options.is_store) {
     inode.protect_data();
-  } else if (!options.is_append) {
-    inode.replace_lost_data(offset, offset + data.size());
   }
   if (owners) {
     inode.modify_fields().owners = *owners;

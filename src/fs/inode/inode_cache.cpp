@@ -102,26 +102,6 @@ void Inode::set_data_loss(DataLoss state) {
   }
 }
 
-void Inode::replace_lost_data(uint64_t begin, uint64_t end) {
-  const std::optional<uint64_t> offset = get_lost_offset();
-  if (!offset || end <= *offset) {
-    return;
-  }
-  replaced_ends_[begin] = std::max(replaced_ends_[begin], end);
-  end = *offset;
-  while (!replaced_ends_.empty() && replaced_ends_.begin()->first <= end) {
-    end = std::max(end, replaced_ends_.extract(replaced_ends_.begin()).mapped());
-  }
-  if (end == *offset) {
-    return;
-  }
-  if (end >= fields_.size) {
-    set_data_loss(DataLoss::kTruncated);
-  } else {
-    set_lost_offset(std::min(end, kMaxFirstDeferredOffset));
-  }
-}
-
 Result<> Inode::check_readable(uint64_t end_offset) const {
   if (const std::optional<uint64_t> offset = get_lost_offset(); offset && end_offset > *offset) {
     return make_error(EIO,

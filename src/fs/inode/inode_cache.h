@@ -114,8 +114,6 @@ class Inode : public Serializable {
   // Also replaces an abandoned write intent. Any state but kUnreported ends get_lost_offset(), and
   // then needs an admission as modify_fields() does.
   void set_data_loss(DataLoss state);
-  // Follows a write of the bytes [begin, end), which are then no longer lost.
-  void replace_lost_data(uint64_t begin, uint64_t end);
   // Removes the intent of deferred writes, if this node has one. Requires capacity in the log.
   void end_deferral();
   // The same once anyone can rely on the data. No later intent covers its present data.
@@ -172,8 +170,6 @@ class Inode : public Serializable {
   InodeFields fields_;
   InodeCharge charge_;
   WriteAheadLog::CommitMark pending_commit_;
-  // The ends of the writes above the lost offset, by their start.
-  std::map<uint64_t, uint64_t> replaced_ends_;
   bool may_have_older_home_ = false;  // It comes from the lock value of another node.
 };
 

@@ -16,22 +16,42 @@ bool LossReports::allows_acceptance(uint32_t open_flags) {
          (open_flags & (O_ACCMODE | O_APPEND | O_NONBLOCK)) == (O_WRONLY | O_NONBLOCK);
 }
 
-void LossReports::add_descriptor(KernelInodeId inode, uint64_t file_handle) {
-  accepting_descriptors_.emplace(inode, file_handle);
-  table_.get_record().set_entry(EntryKind::kAcceptingHandle, inode, file_handle);
+void LossReports::add_descriptor(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags) {
+  written_ends_[{inode, file_handle}] = 0;
+  if (allows_acceptance(open_flags)) {
+    accepting_descriptors_.emplace(inode, file_handle);
+    table_.get_record().set_entry(EntryKind::kAcceptingHandle, inode, file_handle);
+  }
+}
+
+void LossReports::record_write(const Request& request) {
+  const auto write = request.get_argument<fuse_write_in>();
+  if (const auto end = written_ends_.find({request.header.nodeid, write.fh});
+      end != written_ends_.end()) {
+    end->second = std::max(end->second, write.offset + write.size);
+  }
+}
+
+uint64_t LossReports::get_written_end(const Request& request) const {
+  const auto end =
+      written_ends_.find({request.header.nodeid, request.get_argument<fuse_flush_in>().fh});
+  return end == written_ends_.end() ? 0 : end->second;
 }
 
 void LossReports::erase_descriptor(KernelInodeId inode, uint64_t file_handle) {
+  written_ends_.erase({inode, file_handle});
   if (accepting_descriptors_.erase({inode, file_handle}) > 0) {
     table_.get_record().erase_entry(EntryKind::kAcceptingHandle, inode, file_handle);
   }
-  if (reporting_requests_.erase({inode, file_handle}) > 0) {
+  if (reports_.erase({inode, file_handle}) > 0) {
     table_.get_record().erase_entry(EntryKind::kReportingRequest, inode, file_handle);
   }
 }
 
 // An OPEN whose reply was not sent has no RELEASE.
 void LossReports::erase_inode(KernelInodeId inode) {
+  written_ends_.erase(written_ends_.lower_bound({inode, 0}),
+                      written_ends_.lower_bound({inode + 1, 0}));
   for (auto next = accepting_descriptors_.lower_bound({inode, 0});
        next != accepting_descriptors_.end() && next->first == inode;) {
     erase_descriptor(inode, (next++)->second);
@@ -46,16 +66,34 @@ bool LossReports::may_accept_loss(const Request& request) const {
   return accepting_descriptors_.contains(get_descriptor(request));
 }
 
-void LossReports::begin_report(const Request& request) {
+void LossReports::record_report(const Request& request, bool is_late) {
   const auto [inode, file_handle] = get_descriptor(request);
-  reporting_requests_[{inode, file_handle}] = get_request_id(request);
+  reports_[{inode, file_handle}] = {get_request_id(request), is_late};
   table_.get_record().set_entry(EntryKind::kReportingRequest, inode, file_handle,
                                 get_request_id(request));
 }
 
+bool LossReports::has_report(const Request& request, bool is_late) const {
+  const auto found = reports_.find(get_descriptor(request));
+  return found != reports_.end() && found->second == Report{get_request_id(request), is_late};
+}
+
+void LossReports::begin_report(const Request& request) {
+  if (!has_begun_late_report(request)) {
+    record_report(request, /*is_late=*/false);
+  }
+}
+
 bool LossReports::has_begun_report(const Request& request) const {
-  const auto found = reporting_requests_.find(get_descriptor(request));
-  return found != reporting_requests_.end() && found->second == get_request_id(request);
+  return has_report(request, /*is_late=*/false);
+}
+
+void LossReports::begin_late_report(const Request& request) {
+  record_report(request, /*is_late=*/true);
+}
+
+bool LossReports::has_begun_late_report(const Request& request) const {
+  return has_report(request, /*is_late=*/true);
 }
 
 void LossReports::recover_state() {
@@ -64,7 +102,7 @@ void LossReports::recover_state() {
     accepting_descriptors_.emplace(entry.inode, entry.key);
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kReportingRequest)) {
-    reporting_requests_[{entry.inode, entry.key}] = entry.value;
+    reports_[{entry.inode, entry.key}] = {.request_id = entry.value};
   }
 }
 

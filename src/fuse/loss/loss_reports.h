@@ -18,16 +18,25 @@ class LossReports {
   // True for the descriptors of `sync FILE`, which opens a file for writing only if it cannot read
   // it. The routine fsync() of a writer must not accept the loss of another one.
   static bool allows_acceptance(uint32_t open_flags);
-  // Call it for such a descriptor of a file that has lost deferred data.
-  void add_descriptor(KernelInodeId inode, uint64_t file_handle);
+  // Call it for each descriptor without O_APPEND of a file that has lost deferred data.
+  void add_descriptor(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags);
+  // Call it for each successful WRITE.
+  void record_write(const Request& request);
+  // Returns the end of the data that the descriptor of a FLUSH has written to such a file, or 0.
+  // Only this daemon knows it.
+  [[nodiscard]] uint64_t get_written_end(const Request& request) const;
   void erase_descriptor(KernelInodeId inode, uint64_t file_handle);
   void erase_inode(KernelInodeId inode);
 
-  // The next three take an FSYNC.
+  // The following take an FSYNC.
   [[nodiscard]] bool may_accept_loss(const Request& request) const;
   // Precedes the commit that ends a loss. A repetition of `request` finds none, but must fail.
   void begin_report(const Request& request);
   [[nodiscard]] bool has_begun_report(const Request& request) const;
+  // The same for a loss that StoreErrors lists. Only its reply fails, so that it still waits for
+  // the checks that can find that loss again.
+  void begin_late_report(const Request& request);
+  [[nodiscard]] bool has_begun_late_report(const Request& request) const;
 
   // Reads the RecoveryRecord of the table.
   void recover_state();
@@ -35,11 +44,21 @@ class LossReports {
  private:
   using Descriptor = std::pair<KernelInodeId, uint64_t>;  // With the file handle.
 
+  struct Report {
+    uint64_t request_id = 0;
+    bool is_late = false;
+
+    bool operator==(const Report&) const = default;
+  };
+
   static Descriptor get_descriptor(const Request& request);
+  void record_report(const Request& request, bool is_late);
+  [[nodiscard]] bool has_report(const Request& request, bool is_late) const;
 
   InodeTable& table_;
   std::set<Descriptor> accepting_descriptors_;
-  std::map<Descriptor, uint64_t> reporting_requests_;  // The identifier of the last one.
+  std::map<Descriptor, uint64_t> written_ends_;
+  std::map<Descriptor, Report> reports_;  // The last one of each.
 };
 
 }  // namespace rollfs

@@ -138,7 +138,7 @@ Task<Result<>> StoreErrors::prepare_report(const Request& request) {
   const InodeId id = table_.get_inode(inode).id;
   CO_TRY(co_await clear_obsolete_loss(id));
   if (!check_publication(id)) {
-    reports_.begin_report(request);
+    reports_.begin_late_report(request);
   }
   co_return co_await acknowledge_loss(inode);
 }

@@ -15,21 +15,23 @@ Task<Result<std::optional<uint64_t>>> Operations::find_loss_at_open(const Reques
   const KernelInode& inode = table_.get_inode(request.header.nodeid);
   const uint32_t flags = request.get_argument<fuse_open_in>().flags;
   const bool is_sealed = inode.is_immutable && !is_read_only_ && !is_snapshot_inode(id);
-  if (inode.is_directory || is_sealed || !LossReports::allows_acceptance(flags)) {
+  if (inode.is_directory || is_sealed ||
+      ((flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) != 0)) {
     return std::optional<uint64_t>();
   }
   return filesystem_.read_lost_offset(id);
 }
 
 Task<Result<Reply>> Operations::open_lost_file(Request& request, InodeId id) {
+  const uint32_t flags = request.get_argument<fuse_open_in>().flags;
   // Release 1.3.0 leaves such files. The kernel would end a sendfile() without a request.
-  if ((request.get_argument<fuse_open_in>().flags & O_ACCMODE) == O_RDONLY &&
+  if ((flags & O_ACCMODE) == O_RDONLY &&
       CO_TRY(co_await filesystem_.get_attributes(id)).size == 0) {
     CO_TRY(co_await filesystem_.read(id, 0, 1));
   }
   request.has_immutable_file = false;  // The page cache cannot end a read inside a page.
   const fuse_open_out reply = make_open_reply(request.header.nodeid);
-  loss_reports_.add_descriptor(request.header.nodeid, reply.fh);
+  loss_reports_.add_descriptor(request.header.nodeid, reply.fh, flags);
   co_return Reply{.body = reply};
 }
 

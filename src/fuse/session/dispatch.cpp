@@ -145,7 +145,8 @@ void KernelSession::close_descriptor(RequestIterator request) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
     channel_.send_error(request->header.unique, EIO);
-  } else if (prepare_close(inode) || may_ignore_loss || is_frozen_close(*request)) {
+  } else if (prepare_close(inode) || may_ignore_loss || is_frozen_close(*request) ||
+             store_errors_.get_reports().get_written_end(*request) > 0) {
     submit_request(*request);
     return;
   } else {

@@ -21,6 +21,17 @@ KernelInodeId find_refused_inode(const Request& request, const Result<Reply>& re
   return is_refused ? find_resized_inode(request) : 0;
 }
 
+// No write ends a loss, whose length is unknown. A job that has written the file again up to
+// `written_end` must learn that it is still unreadable.
+Task<Result<>> check_written_data(Filesystem& filesystem, InodeId id, uint64_t written_end) {
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id));
+  if (offset && written_end > *offset) {
+    co_return make_error(EIO, "it has lost data from offset {}; truncate it, or run `sync FILE`",
+                         *offset);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<> KernelSession::run_request(PendingRequest& request) {
@@ -48,6 +59,11 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
       and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
                inspect_kernel_cache),
       [this, &request]() -> Task<Result<>> {
+        if (request.header.opcode == FUSE_FLUSH) {
+          const uint64_t end = store_errors_.get_reports().get_written_end(request);
+          const InodeId id = table_.get_inode(request.header.nodeid).id;
+          return end > 0 ? check_written_data(*filesystem_, id, end) : Result<>();
+        }
         if (!open_files_.needs_preparation(request)) {
           return Result<>();
         }
@@ -255,6 +271,8 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     if (const Result<> stores = store_errors_.take_error(request.header.nodeid, file_handle);
         !stores) {
       result = Failure(stores.error());
+    } else if (store_errors_.get_reports().has_begun_late_report(request)) {
+      result = make_error(EIO);
     }
   }
   statistics_.record_result(request.header, result, request.arrival_time, loop_.get_time());
@@ -269,6 +287,9 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   if (request.header.opcode == FUSE_FLUSH) {
     finish_close(request);
     return;
+  }
+  if (request.header.opcode == FUSE_WRITE) {
+    store_errors_.get_reports().record_write(request);
   }
   if (request.header.opcode == FUSE_READDIRPLUS && result->max_name_duration > 0s && is_current) {
     send_listing(request, *result);

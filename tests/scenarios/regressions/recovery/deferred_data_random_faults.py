@@ -183,13 +183,18 @@ def check_orphan(file: File) -> list[str]:
 
 def repair_file(file: File, path: str) -> list[str]:
     method = generator.choice(["truncation", "overwrite", "sync"])
+    if method == "overwrite":  # Fails at its close, and needs a truncation instead.
+        descriptor = os.open(path, os.O_WRONLY)
+        os.write(descriptor, bytes(os.stat(path).st_size + 1))
+        if get_error(os.close, descriptor) != errno.EIO or not read_by_call(path)[1]:
+            return [f"{path} hides its loss after an overwrite"]
     if method == "sync":
         with open(path, "rb") as reader:
             is_repaired = get_error(os.fsync, reader.fileno()) == errno.EIO
         is_repaired &= not read_by_call(path)[1]
     else:
         data = generator.randbytes(os.stat(path).st_size + 1)
-        get_error(write_file, path, data, "wb" if method == "truncation" else "r+b")
+        get_error(write_file, path, data)
         is_repaired = read_by_call(path) == (data, False)
     is_repaired &= get_error(os.rename, path, f"{path}.repaired") == 0
     return [] if is_repaired else [f"{path} is not repaired by {method}"]

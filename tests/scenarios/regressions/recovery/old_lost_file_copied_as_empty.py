@@ -1,6 +1,6 @@
 """No program copies a file as empty if release 1.3.0 has lost all of its deferred writes.
 
-That also holds in a snapshot. Each way of the manual ends the mark, and an append does not.
+That also holds in a snapshot. Each way of the manual ends the mark, and a write does not.
 """
 
 import errno
@@ -48,7 +48,7 @@ def main() -> int:
         for name, flags in (("overwritten", 0), ("appended", os.O_APPEND)):
             descriptor = os.open(name, os.O_WRONLY | flags)
             os.write(descriptor, b"new")
-            os.close(descriptor)
+            actual[f"close of {name}"] = get_error(os.close, descriptor)
         for name in ("accepted", "truncated", "overwritten", "appended"):
             actual[name] = os.stat(name).st_size, get_error(read_file, name) or read_file(name)
         os.chdir("/")
@@ -57,7 +57,9 @@ def main() -> int:
         ".snapshots/monday": [],
         "accepted": (0, b""),
         "truncated": (3, b"new"),
-        "overwritten": (3, b"new"),
+        "overwritten": (3, errno.EIO),
+        "close of overwritten": errno.EIO,
+        "close of appended": 0,
         "appended": (3, errno.EIO),
     }
     print(f"{expected=}\n{actual=}")
