@@ -9,8 +9,8 @@ its descriptor.
 user namespace. It also ran before the lock of the change, so a remote `chown` could intervene.
 
 **Fix:** A capability counts only if `uid_map` and `gid_map` include the file's owner and group, also for the
-sticky bit. `OwnerChecker` runs under the inode lock of each SETATTR and change of an extended attribute. The
-checks of `link`, `truncate` and a touch still precede the lock; the first two do so in the kernel too.
+sticky bit. `OwnerChecker` runs under the inode lock of each SETATTR and change of an extended attribute. So do, since 1.3.1, the checks
+of [`truncate`](former_owner_truncates_after_chown.md) and [`link`](former_owner_links_after_chown.md).
 
 **Cost:** By count: up to five reads in `/proc` for a privileged change of a file whose permissions have
 changed. No message.

@@ -535,7 +535,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check,
-                           ChangeReceipt* receipt) override {
+                           ChangeReceipt* receipt, AccessCheck check_source) override {
     if (is_snapshot_inode(id) || snapshot_namespace_.is_read_only_name(parent, name)) {
       return make_error(EROFS);
     }
@@ -543,7 +543,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return interrupted_calls_.finish_link(receipt->inode);
     }
     return deferred_creations_.delay_failure(
-        link_file(services_, id, parent, name, std::move(check), receipt));
+        link_file(services_, id, parent, name, std::move(check), receipt, std::move(check_source)));
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,

@@ -77,7 +77,8 @@ class Caller {
   virtual ~Caller() = default;
 
   virtual bool may_keep_privileges() = 0;  // True if it has CAP_FSETID.
-  virtual bool is_in_group(uint32_t group_id) = 0;
+  // True if it is in the group of `file`, or has CAP_FSETID in a namespace that maps its owners.
+  virtual bool may_keep_set_group_id(const Permissions& file) = 0;
 };
 
 // The time at which a change takes effect. A clock that the caller read before the wait for the
@@ -90,6 +91,9 @@ inline Timestamp resolve_time(const NewTime& time, Timestamp now) {
   return explicit_time != nullptr ? *explicit_time : now;
 }
 
+// If it is set, it authorizes a change of a file under the lock of that change.
+using AccessCheck = std::function<Result<>(const AccessRules&)>;
+
 struct AttributeChanges {
   std::optional<uint32_t> permissions;
   std::optional<uint32_t> user_id;
@@ -99,12 +103,13 @@ struct AttributeChanges {
   std::optional<NewTime> access_time;
   std::optional<NewTime> modification_time;
   bool keeps_change_time = false;
+  bool keeps_capabilities = false;  // A change of the size or an owner removes them otherwise.
   // Clears set-user-ID and set-group-ID as far as Linux does for `caller`, which is an
   // unprivileged member of the group if it is null.
   bool clears_privileges = false;
   Caller* caller = nullptr;
   OwnerCheck check_owner;
-  std::function<Result<>(const AccessRules&)> check_access;  // Called under the same lock, if set.
+  AccessCheck check_access;
   ChangeReceipt* receipt = nullptr;
 };
 
@@ -444,7 +449,8 @@ class Filesystem {
   // Creates a regular file without a name, as an orphan that link() accepts in this incarnation.
   virtual Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) = 0;
   virtual Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name,
-                                   NameCheck check = {}, ChangeReceipt* receipt = nullptr) = 0;
+                                   NameCheck check = {}, ChangeReceipt* receipt = nullptr,
+                                   AccessCheck check_source = {}) = 0;
   virtual Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {},
                                 ChangeReceipt* receipt = nullptr) = 0;
   virtual Task<Result<>> remove_directory(InodeId parent, std::string_view name,

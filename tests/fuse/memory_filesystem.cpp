@@ -143,9 +143,13 @@ Task<Result<Entry>> MemoryFilesystem::create_temporary_file(InodeId parent, NewF
 }
 
 Task<Result<Entry>> MemoryFilesystem::link(InodeId id, InodeId parent, std::string_view name,
-                                           NameCheck check, ChangeReceipt* /*receipt*/) {
+                                           NameCheck check, ChangeReceipt* /*receipt*/,
+                                           AccessCheck check_source) {
   co_await begin_call("link");
   CO_TRY(check_name(check, parent, {}));
+  if (const Attributes& source = get_referenced_file(id).attributes; check_source) {
+    CO_TRY(check_source({{source.mode, source.user_id, source.group_id}}));
+  }
   if (!get_referenced_file(parent).entries.emplace(name, id).second) {
     co_return make_error(EEXIST);
   }

@@ -581,11 +581,13 @@ Task<Result<Entry>> SimulatedMount::create_temporary_file(InodeId parent, NewFil
 }
 
 Task<Result<Entry>> SimulatedMount::link(InodeId id, InodeId parent, std::string_view name,
-                                         NameCheck check, ChangeReceipt* /*receipt*/) {
+                                         NameCheck check, ChangeReceipt* /*receipt*/,
+                                         AccessCheck check_source) {
   return forward_change<Entry>({.inodes = {id}, .names = {{parent, std::string(name)}}},
-                               [id, parent, name = std::string(name), check](
+                               [id, parent, name = std::string(name), check, check_source](
                                    Filesystem& filesystem, ChangeReceipt* receipt) {
-                                 return filesystem.link(id, parent, name, check, receipt);
+                                 return filesystem.link(id, parent, name, check, receipt,
+                                                        check_source);
                                });
 }
 

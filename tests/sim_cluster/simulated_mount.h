@@ -156,7 +156,8 @@ class SimulatedMount : public MountFrontend,
   Task<Result<Entry>> create(InodeId parent, std::string_view name, NewFile file) override;
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override;
   Task<Result<Entry>> link(InodeId id, InodeId parent, std::string_view name, NameCheck check = {},
-                           ChangeReceipt* receipt = nullptr) override;
+                           ChangeReceipt* receipt = nullptr,
+                           AccessCheck check_source = {}) override;
   Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check = {},
                         ChangeReceipt* receipt = nullptr) override;
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check = {},

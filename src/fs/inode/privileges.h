@@ -14,8 +14,8 @@ inline void clear_privileges(InodeFields& fields, Caller* caller) {
   fields.mode &= ~uint32_t{S_ISUID};
   if ((fields.mode & S_ISGID) != 0 &&
       ((fields.mode & S_IXGRP) != 0 ||
-       (caller != nullptr && !caller->is_in_group(fields.group_id) &&
-        !caller->may_keep_privileges()))) {
+       (caller != nullptr &&
+        !caller->may_keep_set_group_id({fields.mode, fields.user_id, fields.group_id})))) {
     fields.mode &= ~uint32_t{S_ISGID};
   }
 }

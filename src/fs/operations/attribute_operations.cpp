@@ -153,7 +153,8 @@ Task<Result<QuotaReservation>> AttributeOperations::prepare_owners(
 
 Task<Result<Reservation>> AttributeOperations::prepare_xattrs(Inode& inode,
                                                               const AttributeChanges& changes) {
-  if (!inode.is_directory() && (changes.size || changes.user_id || changes.group_id)) {
+  if (!inode.is_directory() && !changes.keeps_capabilities &&
+      (changes.size || changes.user_id || changes.group_id)) {
     CO_TRY(co_await remove_capabilities(inode, space_));
   }
   if (!changes.permissions || inode.xattrs.is_empty()) {
@@ -186,12 +187,7 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
       changes_rules || changes.modification_time ? LockMode::kExclusive : LockMode::kProtectedRead,
       LockMode::kExclusive));
   Inode& inode = *file.inode;
-  if (changes.check_access) {
-    if (volume_.superblock.may_have_acls()) {
-      CO_TRY(co_await inode.xattrs.load());
-    }
-    CO_TRY(changes.check_access(get_access_rules(volume_, inode)));
-  }
+  CO_TRY(co_await run_access_check(volume_, inode, changes.check_access));
   const uint32_t forbidden_bits = CO_TRY(run_owner_check(changes.check_owner, inode.get_fields()));
   if (changes.requires_same_size && changes.size != inode.get_fields().size) {
     co_return make_error(kErrorNotAtEnd);

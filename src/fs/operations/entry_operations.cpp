@@ -371,7 +371,8 @@ Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& service
 }
 
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
-                              std::string_view name, NameCheck check, ChangeReceipt* receipt) {
+                              std::string_view name, NameCheck check, ChangeReceipt* receipt,
+                              AccessCheck check_source) {
   InodeReference reference = CO_TRY(co_await services.references.acquire(id));
   if (services.orphans.is_temporary_file(id)) {
     // Writes the cached data now, so that the bucket is not locked meanwhile.
@@ -386,6 +387,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   CO_TRY(run_name_check(check, rules, nullptr));
   // The log has the data of a temporary file before its name.
   const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  CO_TRY(co_await run_access_check(services.volume, *inode, check_source));
   if (inode->is_directory()) {
     co_return make_error(EPERM);
   }

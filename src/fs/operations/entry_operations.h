@@ -48,7 +48,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
                                         NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name, NameCheck check,
-                              ChangeReceipt* receipt = nullptr);
+                              ChangeReceipt* receipt = nullptr, AccessCheck check_source = {});
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
                            NameCheck check, ChangeReceipt* receipt = nullptr);
 

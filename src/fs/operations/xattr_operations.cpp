@@ -94,6 +94,13 @@ Task<Result<>> XattrOperations::change_xattr(InodeId id, XattrChange change) {
   co_return {};
 }
 
+Task<Result<>> run_access_check(const Volume& volume, Inode& inode, const AccessCheck& check) {
+  if (check && volume.superblock.may_have_acls()) {
+    CO_TRY(co_await inode.xattrs.load());
+  }
+  co_return check ? check(get_access_rules(volume, inode)) : Result<>();
+}
+
 Task<Result<>> remove_capabilities(Inode& inode, SpaceManager& space) {
   CO_TRY(co_await inode.xattrs.load());
   if (inode.xattrs.find(kCapabilitiesXattr) != nullptr) {

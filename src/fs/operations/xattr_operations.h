@@ -32,6 +32,8 @@ class XattrOperations {
 
 // Requires the loaded attributes if the volume may have ACLs.
 AccessRules get_access_rules(const Volume& volume, const Inode& inode);
+// Loads what that needs. `inode` is locked.
+Task<Result<>> run_access_check(const Volume& volume, Inode& inode, const AccessCheck& check);
 
 // Removes the file capabilities, ahead of a change of the data or the owner. Requires the kInode
 // lock in EX. Also loads the attributes.

@@ -9,10 +9,10 @@ bool RequestCaller::may_keep_privileges() {
 }
 
 // Through an overlay, the credentials of its caller count.
-bool RequestCaller::is_in_group(uint32_t group_id) {
-  return CallerPermissions(apply_thread_credentials(header_).value_or(header_))
-      .is_in_group(group_id)
-      .value_or(false);
+bool RequestCaller::may_keep_set_group_id(const Permissions& file) {
+  CallerPermissions thread(apply_thread_credentials(header_).value_or(header_));
+  return thread.is_in_group(file.group_id) == true ||
+         thread.has_capability(CAP_FSETID, file) == true;
 }
 
 }  // namespace rollfs

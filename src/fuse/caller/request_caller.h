@@ -14,7 +14,7 @@ class RequestCaller final : public Caller {
       : header_(header), permissions_(header), is_known_unprivileged_(is_known_unprivileged) {}
 
   bool may_keep_privileges() override;
-  bool is_in_group(uint32_t group_id) override;
+  bool may_keep_set_group_id(const Permissions& file) override;
 
  private:
   fuse_in_header header_;

@@ -171,12 +171,14 @@ Task<Result<>> Operations::correct_privilege_removal(const Request& request, Ino
     changes.clears_privileges =
         thread && !CallerPermissions(*thread).has_global_capability(CAP_FSETID);
   }
-  // A copy-up sets the owner last.
-  if (changes.user_id && changes.group_id &&
+  // A copy-up sets the size and the owners after the extended attributes.
+  const bool has_descriptor = (request.get_argument<fuse_setattr_in>().valid & FATTR_FH) != 0;
+  if (((changes.size && !has_descriptor) || (changes.user_id && changes.group_id)) &&
       (may_have_set_id_bits ||
        CO_TRY(co_await filesystem_.read_xattrs(id)).contains(kCapabilitiesXattr)) &&
       co_await call_on_worker(workers_, std::bind_front(is_copying_up, request.header.pid))) {
     changes.clears_privileges = false;
+    changes.keeps_capabilities = true;
   }
   co_return {};
 }

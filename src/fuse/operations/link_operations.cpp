@@ -28,11 +28,10 @@ Task<Result<Reply>> Operations::link(Request& request) {
   const uint32_t thread_id = request.header.pid;
   const std::optional<LinkRetries::Source> source =
       link_retries_.end_retry(thread_id, table_.get_inode(inode).id, target);
-  if (!is_applied(get_receipt(request))) {
-    CO_TRY(co_await check_link_source(request, inode));
-  }
   const InodeId id = CO_TRY(resolve_inode(inode));
-  Result<Entry> entry = co_await add_link(request, id, target.text);
+  Result<Entry> entry = co_await add_link(
+      request, id, target.text,
+      std::bind_front(&Operations::check_link_source, this, std::cref(request), inode));
   if (is_missing(entry) && !source && thread_id != 0) {
     link_retries_.begin_retry(thread_id, target);
     co_return make_error(ESTALE);
@@ -50,27 +49,31 @@ Task<Result<Reply>> Operations::link(Request& request) {
   co_return add_entry(request, target.text, CO_TRY(std::move(entry)));
 }
 
-Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id,
-                                         std::string_view name) {
+Task<Result<Entry>> Operations::add_link(const Request& request, InodeId id, std::string_view name,
+                                         AccessCheck check_source) {
   const InodeId parent = CO_TRY(resolve_inode(request.header.nodeid));
   NameChecker checker(request.header, table_);
   const NameCheck check = checker.make_check({request.header.nodeid, name});
-  co_return co_await filesystem_.link(id, parent, name, check, get_receipt(request));
+  co_return co_await filesystem_.link(id, parent, name, check, get_receipt(request),
+                                      std::move(check_source));
 }
 
 Task<Result<Entry>> Operations::link_replacement(const Request& request, LinkRetries::Source source,
                                                  std::string_view name) {
   const AccessRules checked_rules = CO_TRY(co_await filesystem_.read_access_rules(source.id));
+  const AccessCheck check_source = [&](const AccessRules& rules) {
+    return can_replace_source(rules, checked_rules, request.header.uid) ? Result<>()
+                                                                        : make_error(ENOENT);
+  };
   // Each repetition follows another replacement, and hundreds can win in a row.
   while (true) {
     const Entry current = CO_TRY(co_await filesystem_.lookup(source.parent, source.name));
     const InodeId id = current.attributes.id;
     const Result<AccessRules> rules = co_await filesystem_.read_access_rules(id);
-    const bool is_usable = std::exchange(source.id, id) != id && rules &&
-                           can_replace_source(*rules, checked_rules, request.header.uid);
+    const bool is_usable = std::exchange(source.id, id) != id && rules && check_source(*rules);
     Result<Entry> entry = make_error(ENOENT);
     if (is_usable) {
-      entry = co_await add_link(request, id, name);
+      entry = co_await add_link(request, id, name, check_source);
     }
     filesystem_.drop_references(id, 1);
     if (!is_usable || !is_missing(entry)) {

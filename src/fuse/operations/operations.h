@@ -96,7 +96,8 @@ class Operations {
 
   // link_operations.cpp
   Task<Result<Reply>> link(Request& request);
-  Task<Result<Entry>> add_link(const Request& request, InodeId id, std::string_view name);
+  Task<Result<Entry>> add_link(const Request& request, InodeId id, std::string_view name,
+                               AccessCheck check_source);
   // Links the file that has taken the name of `source`.
   Task<Result<Entry>> link_replacement(const Request& request, LinkRetries::Source source,
                                        std::string_view name);
@@ -218,7 +219,8 @@ class Operations {
   [[nodiscard]] Result<> check_attribute_access(const Request& request,
                                                 const AttributeTracker& earlier,
                                                 const AccessRules& rules) const;
-  Task<Result<>> check_link_source(const Request& request, KernelInodeId inode);
+  [[nodiscard]] Result<> check_link_source(const Request& request, KernelInodeId inode,
+                                           const AccessRules& rules) const;
   // For a CREATE that has found `file`.
   Task<Result<>> check_existing_file(const Request& request, const Attributes& file);
   [[nodiscard]] const AttributeTracker& get_tracker(KernelInodeId inode) const {

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/seal_xattr.h"
+#include "fuse/caller/request_caller.h"
 
 namespace rollfs {
 namespace {
@@ -55,7 +56,14 @@ Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const P
       !may_act_as_owner(file)) {
     return make_error(get_refusal_code(EPERM));
   }
-  return name == kAccessAclXattr && (file.mode & S_ISGID) != 0 ? get_forbidden_bits(file) : 0;
+  if (name != kAccessAclXattr || (file.mode & S_ISGID) == 0) {
+    return 0U;
+  }
+  // FUSE drops the SETATTR with which overlayfs clears the bit for its caller.
+  if (apply_thread_credentials(header_) && !RequestCaller(header_).may_keep_set_group_id(file)) {
+    return uint32_t{S_ISGID};
+  }
+  return get_forbidden_bits(file);
 }
 
 // The kernel checks nothing for a seal. Without its thread, user ID 0 can be any user of an

@@ -92,9 +92,8 @@ Result<> Operations::check_access(const Request& request, bool had_stored_permis
 }
 
 // As may_linkat() in the kernel.
-Task<Result<>> Operations::check_link_source(const Request& request, KernelInodeId inode) {
-  const InodeId id = CO_TRY(resolve_inode(inode));
-  const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+Result<> Operations::check_link_source(const Request& request, KernelInodeId inode,
+                                       const AccessRules& rules) const {
   const Permissions& file = rules.permissions;
   const bool is_safe_source =
       S_ISREG(file.mode) && (file.mode & S_ISUID) == 0 && (~file.mode & (S_ISGID | S_IXGRP)) != 0;
@@ -104,9 +103,9 @@ Task<Result<>> Operations::check_link_source(const Request& request, KernelInode
                              .may_access(rules, R_OK | W_OK)
                              .value_or(get_tracker(inode).get_permissions() == file)) ||
       std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0') {
-    co_return {};
+    return {};
   }
-  co_return make_error(owner.get_refusal_code(EPERM));
+  return make_error(owner.get_refusal_code(EPERM));
 }
 
 // Another node created the name after the kernel's LOOKUP. The kernel checks no permission after a

@@ -46,6 +46,9 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   file_locks_.detach_manager();
   file_lock_manager_ = nullptr;
   scheduler_.detach_filesystem();
+  if (operations_) {  // A rejoin can fall between two requests of one call.
+    inherited_names_ = operations_->get_resolved_names();
+  }
   operations_.reset();
   open_files_.get_program_guard().cancel_completion();
   permissions_.detach_filesystem();
