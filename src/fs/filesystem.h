@@ -144,7 +144,7 @@ struct WriteOptions {
   // The data comes from a mapping. It is cut off at the end of the file, never forwarded, and
   // never deferred.
   bool is_store = false;
-  bool must_be_readable = false;  // Fails with EIO if the data would follow a lost offset.
+  bool must_be_readable = false;  // Fails with EIO if the data would end above a lost offset.
   bool may_be_deferred = true;    // False for a part of a call, whose repetition would skip it.
   // If not empty, holds the data, optionally with zeros up to a multiple of the block size. The
   // filesystem may overwrite those, and keep it instead of making a copy.
@@ -541,8 +541,7 @@ class Filesystem {
   }
   // Yields the offset from which the file has lost deferred data, if it has. Reads that reach it,
   // rename(), link() and synchronize() then fail with EIO, until a truncation to at most that
-  // offset or accept_lost_data(). A write across the offset advances it, and ends the loss at the
-  // end of the file.
+  // offset or accept_lost_data().
   virtual Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId /*id*/) {
     co_return std::nullopt;
   }
