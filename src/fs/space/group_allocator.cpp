@@ -13,7 +13,8 @@ namespace {
 
 constexpr uint64_t kBitmapReadAheadSize = 64 * kKiB;
 constexpr GroupIndex kProbeBatchSize = 128;
-constexpr uint64_t kMaxBitmapReadCount = 128;
+constexpr uint64_t kMaxBitmapReadCount = 1024;
+constexpr uint64_t kBitmapReadGrowthFactor = 4;
 
 // A damaged group is skipped, so that the rest of the volume stays usable.
 bool skip_if_damaged(const Error& error, GroupIndex index) {
@@ -42,6 +43,15 @@ uint64_t flip_run(MutableByteSpan bitmap, uint64_t begin, uint64_t end, bool val
     }
   }
   return bit - begin;
+}
+
+// Returns the first clear bit in [begin, end), or `end`.
+uint64_t find_clear_bit(ByteSpan bitmap, uint64_t begin, uint64_t end) {
+  uint64_t bit = begin;
+  while (bit < end && test_bit(bitmap, bit)) {
+    bit += bit % 8 == 0 && bitmap[bit / 8] == std::byte{0xff} ? 8 : 1;
+  }
+  return std::min(bit, end);
 }
 
 }  // namespace
@@ -148,13 +158,14 @@ Task<Result<uint64_t>> GroupAllocator::read_stale_version(GroupIndex group, Unit
 }
 
 // Loads the sector of `cursor`, and in the same read as many further ones as it needs at least.
+// Each further read of a claim is larger, because freed ranges can lie far apart.
 Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind kind,
                                                  const ClaimCursor& cursor,
                                                  BitmapSectors& sectors) {
   BitmapSummary& summary = group.header.get_summary(kind);
   uint64_t sector_index = cursor.sector_index;
   const uint64_t offset = superblock_.get_bitmap_offset(group.get_index(), kind, sector_index);
-  sectors.clear();
+  const uint64_t previous_count = std::exchange(sectors, {}).size();
   if (sector_index >= summary.initialized_sector_count) {
     const uint64_t version =
         CO_TRY(co_await read_stale_version(group.get_index(), kind, sector_index));
@@ -162,8 +173,10 @@ Task<Result<>> GroupAllocator::load_next_bitmaps(LockedGroup& group, UnitKind ki
     ++summary.initialized_sector_count;
     co_return {};
   }
+  const uint64_t needed_count =
+      divide_rounding_up(cursor.missing_count, superblock_.get_bits_per_bitmap_sector());
   const uint64_t sector_count =
-      std::min({divide_rounding_up(cursor.missing_count, superblock_.get_bits_per_bitmap_sector()),
+      std::min({std::max(needed_count, kBitmapReadGrowthFactor * previous_count),
                 summary.initialized_sector_count - sector_index, kMaxBitmapReadCount});
   std::vector<SectorPtr> loaded =
       CO_TRY(co_await group.load_verified_bitmaps(kind, sector_index, sector_count));
@@ -338,7 +351,7 @@ void GroupAllocator::claim_from_sector(LockedGroup& group, const SectorPtr& sect
   while (bit < bit_count && cursor.missing_count > 0 &&
          cursor.range_count < request.max_range_count && volume_.log.has_capacity()) {
     if (test_bit(bitmap, bit)) {
-      ++bit;
+      bit = find_clear_bit(bitmap, bit, bit_count);
       continue;
     }
     const WithholdingRun run =
