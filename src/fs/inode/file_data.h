@@ -193,7 +193,9 @@ class FileData : private LockHooks {
   Task<Result<>> clear_write_intent(const std::shared_ptr<Inode>& inode);
 
   // file_ranges.cpp
-  Task<Result<>> preallocate(Inode& inode, const RangeChange& change);
+  struct Preallocation;
+  Task<Result<LockedInode>> lock_for_range_change(InodeId id, const RangeChange& change);
+  Task<Result<>> preallocate(Inode& inode, const RangeChange& change, Preallocation& preallocation);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
                                     QuotaReservation& quota);
   Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end,

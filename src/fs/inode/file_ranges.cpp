@@ -96,20 +96,37 @@ Task<Result<uint64_t>> FileData::seek_locked(Inode& inode, uint64_t offset, Seek
   co_return size;
 }
 
+// What a preallocation keeps while it releases the inode lock.
+struct FileData::Preallocation {
+  Duration max_hold_time = 1s;
+  std::optional<uint64_t> hole_count;  // What the previous pass has left.
+};
+
+// Releases the lock between the passes of a preallocation, so that other calls proceed. With
+// `change.allocates_space`, the range has no hole under the returned lock.
+Task<Result<LockedInode>> FileData::lock_for_range_change(InodeId id, const RangeChange& change) {
+  for (Preallocation preallocation;;) {
+    LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+    CO_TRY(co_await prepare_data_change(inode));
+    if (change.size == 0) {
+      co_return make_error(EINVAL);
+    }
+    if (change.size > kMaxFileSize || change.offset > kMaxFileSize - change.size) {
+      co_return make_error(EFBIG);
+    }
+    CO_TRY(co_await finish_truncation(*inode));
+    if (change.allocates_space) {
+      CO_TRY(co_await preallocate(*inode, change, preallocation));
+    }
+    if (preallocation.hole_count.value_or(0) == 0) {
+      co_return inode;
+    }
+  }
+}
+
 Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
-  LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  CO_TRY(co_await prepare_data_change(inode));
-  if (change.size == 0) {
-    co_return make_error(EINVAL);
-  }
-  if (change.size > kMaxFileSize || change.offset > kMaxFileSize - change.size) {
-    co_return make_error(EFBIG);
-  }
+  LockedInode inode = CO_TRY(co_await lock_for_range_change(id, change));
   const uint64_t end = change.offset + change.size;
-  CO_TRY(co_await finish_truncation(*inode));
-  if (change.allocates_space) {
-    CO_TRY(co_await preallocate(*inode, change));
-  }
   CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
   InPlaceOverwrite overwrite;
@@ -145,26 +162,42 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   co_return {};
 }
 
-// Gives the holes of the range unwritten extents. Like ext4 and XFS, it keeps what it has allocated
-// if other calls exhaust the space meanwhile.
-Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change) {
+// Gives the holes of the range unwritten extents, for up to `preallocation.max_hold_time`. Like
+// ext4 and XFS, it keeps what it has allocated if other calls exhaust the space meanwhile.
+Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change,
+                                     Preallocation& preallocation) {
   CO_TRY(co_await write_back(inode));
   const uint64_t begin = change.offset / kBlockSize;
   const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
   CO_TRY(co_await inode.extents.load(begin, end));
   const BlockLayout layout = inspect_blocks(inode.extents, begin, end);
+  const std::optional<uint64_t> previous_hole_count =
+      std::exchange(preallocation.hole_count, layout.hole_count);
+  if (previous_hole_count && layout.hole_count > *previous_hole_count) {
+    preallocation.max_hold_time *= 2;  // Otherwise repeated truncations would starve the call.
+  }
   QuotaReservation quota =
       CO_TRY(co_await quotas_.reserve(make_block_charge(inode, layout.hole_count)));
-  if (const uint64_t block_count =
-          layout.hole_count + (change.zeroes_data ? inode.count_retained_blocks(begin, end) : 0);
-      block_count > 0) {
-    CO_TRY(co_await space_.check_free_space(block_count));
-  } else if (!change.zeroes_data) {
+  const uint64_t block_count =
+      layout.hole_count + (change.zeroes_data ? inode.count_retained_blocks(begin, end) : 0);
+  if (block_count == 0 && !change.zeroes_data) {
     co_return {};
   }
+  if (block_count > 0 && !previous_hole_count) {
+    CO_TRY(co_await space_.check_free_space(block_count));
+  }
   CO_TRY(co_await volume_.enable_unwritten_extents());
-  for (const BlockInterval& hole : layout.holes) {
-    CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.end, quota));
+  const TimePoint deadline = volume_.get_loop().get_time() + preallocation.max_hold_time;
+  for (BlockInterval hole : layout.holes) {
+    while (hole.begin < hole.end) {
+      const uint64_t count = std::min(hole.end - hole.begin, kMaxAllocationBlockCount);
+      CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.begin + count, quota));
+      hole.begin += count;
+      *preallocation.hole_count -= count;
+      if (volume_.get_loop().get_time() >= deadline) {
+        co_return {};
+      }
+    }
   }
   co_return {};
 }
