@@ -1,4 +1,5 @@
 // The workload of a directory with `durability=close`.
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -131,14 +132,25 @@ class DeferralClient : public HistoryClient {
                        index * kRegisterSize, kRegisterSize);
   }
 
+  // Such a file shows size 1, or 0 while it is open. Any other has a whole register.
+  bool is_empty_after_loss(uint64_t file_number) {
+    struct stat attributes{};
+    return ::stat(get_context().mount.get_full_path(get_path(file_number)).c_str(), &attributes) ==
+               0 &&
+           attributes.st_size <= 1;
+  }
+
   Result<> read_file(uint64_t file_number) {
     std::optional<BenchFile> file;
     // Returns true if the file has lost all its data, which only release 1.3.0 leaves empty.
     const auto open_for_reading = [&]() -> Result<bool> {
       Result<BenchFile> result =
           get_context().mount.open_file(get_path(file_number), O_RDONLY, ENOENT);
-      if (!result && (result.error().code == ENOENT || result.error().code == EIO)) {
-        return result.error().code == EIO;
+      if (!result && result.error().code == ENOENT) {
+        return false;
+      }
+      if (!result && result.error().code == EIO && is_empty_after_loss(file_number)) {
+        return true;
       }
       file = TRY(std::move(result));
       return false;
