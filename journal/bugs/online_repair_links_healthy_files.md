@@ -8,6 +8,8 @@
 
 **Fix.** An inode that has changed since the scan gets no name if it has one. Counting again was rejected: it never ends for a file that keeps moving.
 
+That [left a file without any name](online_repair_leaves_file_nameless.md), so the repair now counts up to three times.
+
 **Cost.** Such a file that really has lost one of its links keeps too high a link count until the next repair. The count holds 8 more bytes per inode.
 
 **Test.** `tests/scenarios/regressions/damage/online_repair_links_healthy_files.py` and `ConcurrentRepairTest`.

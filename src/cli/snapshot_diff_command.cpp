@@ -4,6 +4,7 @@
 
 #include "base/escape.h"
 #include "cli/disk_task.h"
+#include "fs/damage_report.h"
 #include "fsck/snapshot_diff.h"
 #include "node/control/control_client.h"
 #include "node/control/control_protocol.h"
@@ -130,6 +131,9 @@ Result<> run_diff(const DiffArguments& arguments) {
   // A destruction explains any failure, and voids a success.
   const Json response = TRY(request_records(arguments, UINT64_MAX));
   TRY(check_epochs(response, query));
+  if (!result && (is_damage(result.error()) || result.error().code == ESTALE)) {
+    return add_context(result.error(), "a snapshot is damaged, so make a full backup");
+  }
   TRY(result);
   if (diff.inconsistency) {
     fmt::print(stderr,

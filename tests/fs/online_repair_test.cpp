@@ -85,8 +85,41 @@ TEST_F(OnlineRepairTest, WrongLastParentAddsNoName) {
   EXPECT_EQ(count_renamed_files(1, "/directory", 1), 1);
 }
 
-class ConcurrentRepairTest : public OnlineRepairTest,
-                             public testing::WithParamInterface<uint64_t> {};
+class ConcurrentRepairTest : public OnlineRepairTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr size_t kLinkedFileCount = 8;
+  static constexpr size_t kLinkDirectoryCount = 100;
+
+  // Each file of /archive, which has one bucket, gets a second link in another directory.
+  InodeId create_linked_files() {
+    const InodeId archive = create_directory_with_files("/archive", kLinkedFileCount);
+    for (size_t index = 0; index < kLinkDirectoryCount; ++index) {
+      require_value(get_node(0).create_directory(fmt::format("/{}", index)));
+    }
+    for (size_t index = 0; index < kLinkedFileCount; ++index) {
+      link_paths_.push_back(fmt::format("/{0}/{0}", index));
+      require_value(
+          get_node(0).link_file(fmt::format("/archive/{:0200}", index), link_paths_.back()));
+    }
+    remount_all_nodes();
+    return archive;
+  }
+
+  // Each link alternates between two directories.
+  void move_links_until_rebuilt() {
+    for (size_t step = 0; probes_.get_count("fs.directory_rebuilt") == 0; ++step) {
+      ASSERT_LT(step, 100'000);
+      const size_t index = step % kLinkedFileCount;
+      const bool is_returning = step / kLinkedFileCount % 2 == 1;
+      const std::string path =
+          fmt::format("/{}/{}", is_returning ? index : kLinkDirectoryCount - 1 - index, index);
+      ASSERT_OK(get_node(0).rename_file(std::exchange(link_paths_[index], path), path));
+    }
+  }
+
+  std::vector<std::string> link_paths_;
+};
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentRepairTest, testing::ValuesIn(list_seeds()));
 
 // The count misses a name that moves to a directory which it has passed.
@@ -118,6 +151,57 @@ TEST_P(ConcurrentRepairTest, AddsNoNameForFilesThatMoveMeanwhile) {
   EXPECT_EQ(count_renamed_files(1, "/damaged", 5), 5);
   EXPECT_EQ(list_names("/").size(), kDirectoryCount + 1);
   expect_only_leaks();
+}
+
+// The count can double a moving link, and can include one that is removed afterward.
+TEST_P(ConcurrentRepairTest, NamesFilesWhoseOtherLinkMovesAndDisappears) {
+  start_cluster({.seed = GetParam()});
+  const InodeId archive = create_linked_files();
+  flip_bit(get_bucket_offset(archive) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  move_links_until_rebuilt();
+  for (const std::string& path : link_paths_) {
+    ASSERT_OK(get_node(0).unlink_file(path));
+  }
+  wait_for_scrub(2);
+  EXPECT_EQ(list_names("/lost+found").size(), kLinkedFileCount);
+  EXPECT_THAT(list_damaged_paths(1), IsEmpty());
+  expects_clean_volume_ = false;
+}
+
+TEST_P(ConcurrentRepairTest, LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves) {
+  start_cluster({.seed = GetParam()});
+  const InodeId archive = create_linked_files();
+  flip_bit(get_offset(read_inode_record(archive).fields.index_record) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  move_links_until_rebuilt();
+  wait_for_scrub(2);
+  EXPECT_EQ(count_renamed_files(1, "/archive", kLinkedFileCount), 0);
+  expect_only_leaks();
+}
+
+// The entry of the outdated bucket stays, since the changes prevent an exact count.
+TEST_P(ConcurrentRepairTest, OutdatedEntryOfAChangingFileGetsALink) {
+  start_cluster({.seed = GetParam()});
+  const InodeId directory = create_directory_with_files("/directory", 0);
+  write_and_open("/directory/file", "data");
+  ASSERT_OK(get_node(0).link_file("/directory/file", "/first"));
+  remount_all_nodes();
+  const uint64_t offset = get_bucket_offset(directory);
+  const Bytes outdated_sector = get_disk().read_image(offset, 512);
+  ASSERT_OK(get_node(0).rename_file("/directory/file", "/second"));
+  remount_all_nodes();
+  get_disk().write_image(offset, outdated_sector);
+  flip_bit(get_offset(read_inode_record(directory).fields.index_record) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  for (int step = 0; probes_.get_count("fs.directory_rebuilt") == 0; ++step) {
+    ASSERT_LT(step, 100'000);
+    ASSERT_OK(get_node(0).write_file("/first", "data"));
+  }
+  wait_for_scrub(2);
+  EXPECT_GE(require_value(get_node(1).get_attributes("/first")).link_count,
+            2 + list_names("/directory").size());
+  expects_clean_volume_ = false;
 }
 
 class RandomRepairTest : public OnlineRepairTest, public testing::WithParamInterface<uint64_t> {

@@ -11,6 +11,9 @@
 namespace rollfs {
 namespace {
 
+// A file that keeps changing never gets an exact count of its names.
+constexpr int kMaxRecountCount = 2;
+
 class DirectoryRebuilder {
  public:
   DirectoryRebuilder(const NamespaceServices& services, NameCounter& counter, InodeId id)
@@ -53,7 +56,21 @@ class DirectoryRebuilder {
     co_return {};
   }
 
+  // Returns the inodes with a kept entry that the count could neither confirm nor refute.
+  [[nodiscard]] const std::set<InodeId>& get_unconfirmed_inodes() const {
+    return unconfirmed_inodes_;
+  }
+
  private:
+  enum class EntryState : uint8_t { kCurrent, kUnconfirmed, kStale };
+
+  struct EntryCounts {
+    size_t stale_count = 0;
+    size_t unconfirmed_count = 0;
+
+    auto operator<=>(const EntryCounts&) const = default;
+  };
+
   struct KeptBucket {
     RecordNumber number = 0;  // 0 if `entries` need a new record.
     std::vector<BucketEntry> entries;
@@ -154,7 +171,7 @@ class DirectoryRebuilder {
 
   // For an entry that the count does not confirm. This node can have changed the directory since
   // the scan, through a cached index. The entry of a damaged inode is the only way to that.
-  Task<Result<bool>> is_current_entry(const BucketEntry& entry) {
+  Task<Result<EntryState>> classify_entry(const BucketEntry& entry) {
     const InodeId id = entry.inode;
     const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
     if (!fields && fields.error().code == ESTALE) {
@@ -162,32 +179,39 @@ class DirectoryRebuilder {
       if (!record) {
         CO_TRY(require_damage(record.error()));
       }
-      co_return !record;
+      co_return record ? EntryState::kStale : EntryState::kCurrent;
     }
     if (!fields) {
       CO_TRY(require_damage(fields.error()));
-      co_return true;
+      co_return EntryState::kCurrent;
     }
     if (fields->link_count == 0 || !counter_.is_scanned(id)) {
-      co_return fields->link_count > 0;
+      co_return fields->link_count > 0 ? EntryState::kCurrent : EntryState::kStale;
     }
     const bool is_elsewhere = fields->link_count == 1 && !fields->has_removed_link &&
                               get_parent_number(*fields) != id_.number;
-    co_return !is_elsewhere && counter_.has_changed_links(id, *fields);
+    // The count doubles a name that moves, which can leave the same link count and last parent.
+    co_return !is_elsewhere && counter_.has_changed(id, *fields) ? EntryState::kUnconfirmed
+                                                                 : EntryState::kStale;
   }
 
-  // Returns the number of the removed entries.
-  Task<Result<size_t>> remove_stale_entries(KeptBucket& bucket, bool requires_certainty) {
-    size_t stale_count = 0;
+  // With `requires_certainty`, an unconfirmed entry counts as stale.
+  Task<Result<EntryCounts>> remove_stale_entries(KeptBucket& bucket, bool requires_certainty) {
+    EntryCounts counts;
     std::map<InodeId, uint32_t> name_counts;
     for (BucketEntry& entry : std::exchange(bucket.entries, {})) {
-      bool is_current = counter_.is_scanned(entry.inode) &&
-                        ++name_counts[entry.inode] <=
-                            counter_.count_missing_names(entry.inode, requires_certainty);
-      if (!is_current) {
-        is_current = CO_TRY(co_await is_current_entry(entry));
+      EntryState state = EntryState::kCurrent;
+      if (!counter_.is_scanned(entry.inode) ||
+          ++name_counts[entry.inode] >
+              counter_.count_missing_names(entry.inode, requires_certainty)) {
+        state = CO_TRY(co_await classify_entry(entry));
       }
-      if (is_current && is_in_lost_range(entry)) {
+      const bool is_unconfirmed = state == EntryState::kUnconfirmed && !requires_certainty;
+      if ((state == EntryState::kCurrent || is_unconfirmed) && is_in_lost_range(entry)) {
+        if (is_unconfirmed) {
+          unconfirmed_inodes_.insert(entry.inode);
+          ++counts.unconfirmed_count;
+        }
         bucket.entries.push_back(std::move(entry));
         continue;
       }
@@ -195,31 +219,34 @@ class DirectoryRebuilder {
         counter_.add_suspect(entry.inode);  // A rename during the count can have doubled a name.
       }
       bucket.number = 0;
-      ++stale_count;
+      ++counts.stale_count;
     }
-    co_return stale_count;
+    co_return counts;
   }
 
   // A bucket that an earlier repair has dropped and not erased can be readable again. It
-  // yields to any bucket with fewer stale names.
+  // yields to any bucket with fewer stale names, and then to any with fewer unconfirmed ones.
   Task<Result<>> salvage_unindexed_buckets() {
-    std::multimap<size_t, KeptBucket> outdated_buckets;
+    std::multimap<EntryCounts, KeptBucket> doubtful_buckets;
     for (const RecordNumber number : counter_.list_buckets(id_.number)) {
       if (indexed_buckets_.contains(number)) {
         continue;
       }
       KeptBucket bucket = CO_TRY(co_await read_bucket(number));
-      const size_t stale_count =
+      const EntryCounts counts =
           CO_TRY(co_await remove_stale_entries(bucket, /*requires_certainty=*/false));
-      if (stale_count == 0) {
+      if (counts == EntryCounts()) {
         keep_bucket(std::move(bucket));
       } else {
-        outdated_buckets.emplace(stale_count, std::move(bucket));
+        doubtful_buckets.emplace(counts, std::move(bucket));
       }
     }
-    for (auto& [stale_count, bucket] : outdated_buckets) {
-      count_probe("fs.outdated_bucket_found");
-      CO_TRY(co_await remove_stale_entries(bucket, /*requires_certainty=*/true));
+    for (auto& [counts, bucket] : doubtful_buckets) {
+      const bool is_outdated = counts.stale_count > 0;
+      if (is_outdated) {
+        count_probe("fs.outdated_bucket_found");
+      }
+      CO_TRY(co_await remove_stale_entries(bucket, /*requires_certainty=*/is_outdated));
       keep_bucket(std::move(bucket));
     }
     co_return {};
@@ -274,15 +301,49 @@ class DirectoryRebuilder {
   std::vector<std::pair<uint64_t, uint64_t>> lost_ranges_;  // Of hash keys that the index has lost.
   std::map<uint64_t, KeptBucket> kept_buckets_;             // By the hash key of their first name.
   uint32_t subdirectory_count_ = 0;
+  std::set<InodeId> unconfirmed_inodes_;
 };
 
-Task<Result<>> rebuild_index(const NamespaceServices& services, NameCounter& counter, InodeId id) {
+// Returns DirectoryRebuilder::get_unconfirmed_inodes().
+Task<Result<std::set<InodeId>>> rebuild_index(const NamespaceServices& services,
+                                              NameCounter& counter, InodeId id) {
   DirectoryRebuilder rebuilder(services, counter, id);
   const Result<> result = co_await rebuilder.rebuild_under_locks();
   // The release makes the kernel forget the lost names.
   services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
   // A directory that has been removed since its repair began can have left unnamed files.
-  co_return !result && result.error().code == ESTALE ? Result<>() : result;
+  if (!result && result.error().code != ESTALE) {
+    co_return Failure(result.error());
+  }
+  co_return rebuilder.get_unconfirmed_inodes();
+}
+
+// Returns the unfinished repairs whose directories are intact, and lists the damaged directories.
+Task<Result<std::set<InodeId>>> list_repaired_directories(DamageMonitor& monitor,
+                                                          const NameCounter& counter) {
+  std::set<InodeId> repaired_directories = monitor.list_unfinished_repairs();
+  for (const auto& [number, damaged] : counter.get_damaged_directories()) {
+    repaired_directories.erase(damaged);
+    CO_TRY(co_await monitor.begin_repair(damaged));
+  }
+  co_return repaired_directories;
+}
+
+// Without a link for each name, the removal of the others would free the file.
+Task<Result<>> add_missing_links(const NamespaceServices& services, const NameCounter& counter,
+                                 InodeId id) {
+  const Result<LockedInode> inode = co_await services.inodes.lock(id, LockMode::kExclusive);
+  if (!inode) {
+    co_return inode.error().code == ESTALE ? Result<>() : require_damage(inode.error());
+  }
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  if (!(*inode)->is_directory() && (*inode)->get_fields().link_count > 0) {
+    log_warning("inode {} may have more names than links; raising its link count", id.number);
+    (*inode)->modify_fields().link_count += counter.get_name_count(id) - counter.get_link_count(id);
+    services.volume.kernel_cache.invalidate_attributes(id);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -292,19 +353,36 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   if (services.volume.superblock.is_converting) {
     co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
   }
-  NameCounter counter(services, id);
-  CO_TRY(co_await counter.scan_records(is_cancelled));
-  CO_TRY(co_await counter.count_names(is_cancelled));
+  std::optional<NameCounter> counter(std::in_place, services, id);
+  CO_TRY(co_await counter->scan_records(is_cancelled));
+  CO_TRY(co_await counter->count_names(is_cancelled));
+  CO_TRY(co_await counter->find_changed_links(is_cancelled));
   CO_TRY(co_await monitor.begin_repair(id));
-  CO_TRY(co_await rebuild_index(services, counter, id));
+  std::set<InodeId> unconfirmed = CO_TRY(co_await rebuild_index(services, *counter, id));
   const bool is_never_cancelled = false;
-  CO_TRY(co_await counter.count_names(is_never_cancelled));
-  std::set<InodeId> repaired_directories = monitor.list_unfinished_repairs();
-  for (const auto& [number, damaged] : counter.get_damaged_directories()) {
-    repaired_directories.erase(damaged);
-    CO_TRY(co_await monitor.begin_repair(damaged));
+  CO_TRY(co_await counter->count_names(is_never_cancelled));
+  std::set<InodeId> candidates = counter->list_candidates();
+  std::set<InodeId> repaired_directories;
+  for (int recount_count = 0;; ++recount_count) {
+    const bool is_last_count = recount_count == kMaxRecountCount;
+    repaired_directories = CO_TRY(co_await list_repaired_directories(monitor, *counter));
+    candidates = CO_TRY(co_await recover_names(services, *counter, std::move(candidates),
+                                               repaired_directories, is_last_count));
+    std::erase_if(unconfirmed, [&](InodeId file) {
+      return counter->get_name_count(file) <= counter->get_link_count(file);
+    });
+    if (is_last_count || (candidates.empty() && unconfirmed.empty())) {
+      break;
+    }
+    count_probe("fs.names_recounted");
+    counter.emplace(services);
+    CO_TRY(co_await counter->scan_records(is_cancelled));
+    CO_TRY(co_await counter->count_names(is_cancelled));
   }
-  CO_TRY(co_await recover_names(services, counter, repaired_directories));
+  for (const InodeId file : unconfirmed) {
+    CO_TRY(co_await add_missing_links(services, *counter, file));
+  }
+  CO_TRY(co_await services.volume.log.commit());
   co_return co_await monitor.end_repairs(std::move(repaired_directories));
 }
 

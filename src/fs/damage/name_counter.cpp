@@ -19,8 +19,23 @@ uint32_t hash_change_time(const InodeFields& fields) {
 }  // namespace
 
 Task<Result<>> NameCounter::scan_records(const bool& is_cancelled) {
-  CO_TRY(co_await services_.quotas.collect_changes());
   add_directory(kRootInode);
+  CO_TRY(co_await visit_records(is_cancelled, &NameCounter::add_record));
+  std::ranges::sort(buckets_);
+  co_return {};
+}
+
+Task<Result<>> NameCounter::find_changed_links(const bool& is_cancelled) {
+  if (has_hard_links_) {
+    CO_TRY(co_await visit_records(is_cancelled, &NameCounter::compare_record));
+  }
+  co_return {};
+}
+
+Task<Result<>> NameCounter::visit_records(const bool& is_cancelled,
+                                          void (NameCounter::*visit_record)(RecordNumber,
+                                                                            const Metadata&)) {
+  CO_TRY(co_await services_.quotas.collect_changes());
   HomeRecordScanner scanner(services_.volume);
   for (RecordNumber first = 0; first < get_record_end(superblock_);) {
     if (is_cancelled) {
@@ -29,11 +44,10 @@ Task<Result<>> NameCounter::scan_records(const bool& is_cancelled) {
     const RecordBatch batch = CO_TRY(co_await scanner.read_batch(first));
     CO_TRY(batch.read_status);
     for (const auto& [number, record] : batch.records) {
-      add_record(number, record);
+      (this->*visit_record)(number, record);
     }
     first = batch.end;
   }
-  std::ranges::sort(buckets_);
   co_return {};
 }
 
@@ -62,6 +76,19 @@ void NameCounter::add_record(RecordNumber number, const Metadata& record) {
                    .parent = get_parent_number(fields)});
   if (S_ISDIR(fields.mode)) {
     add_directory({number, fields.generation});
+  }
+  has_hard_links_ |= fields.link_count > 1;
+}
+
+void NameCounter::compare_record(RecordNumber number, const Metadata& record) {
+  if (record.type != MetadataType::kInode) {
+    return;
+  }
+  if (const Result<InodeRecord> inode = decode_inode(record, superblock_)) {
+    const InodeId id{number, inode->fields.generation};
+    if (get_link_count(id) > 1 && has_changed(id, inode->fields)) {
+      changed_inodes_.insert(id);
+    }
   }
 }
 
@@ -164,6 +191,10 @@ uint32_t NameCounter::get_name_count(InodeId id) const {
   return is_scanned(id) ? find_inode(id)->name_count : 0;
 }
 
+uint32_t NameCounter::get_link_count(InodeId id) const {
+  return is_scanned(id) ? find_inode(id)->link_count : 0;
+}
+
 uint32_t NameCounter::count_missing_names(InodeId id, bool requires_certainty) const {
   const ScannedInode& inode = *find_inode(id);
   const bool is_certain = inode.link_count == 1 && inode.has_removed_link == 0 && inode.parent != 0;
@@ -176,13 +207,9 @@ bool NameCounter::has_changed(InodeId id, const InodeFields& fields) const {
   return find_inode(id)->change_hash != hash_change_time(fields);
 }
 
-bool NameCounter::has_changed_links(InodeId id, const InodeFields& fields) const {
-  const ScannedInode& inode = *find_inode(id);
-  return inode.link_count != fields.link_count || inode.parent != get_parent_number(fields);
-}
-
 std::set<InodeId> NameCounter::list_candidates() const {
   std::set<InodeId> candidates = suspects_;
+  candidates.insert(changed_inodes_.begin(), changed_inodes_.end());
   for (const auto& [group, inodes] : inodes_) {
     RecordNumber number = superblock_.get_first_unit(group, UnitKind::kRecord);
     for (const ScannedInode& inode : inodes) {

@@ -13,9 +13,9 @@ inline RecordNumber get_parent_number(const InodeFields& fields) {
 // The count of an inode is exact only if none of its names changes meanwhile.
 class NameCounter {
  public:
-  // The caller adds the entries of `rebuilt_directory`. The two long steps fail with ECANCELED once
-  // `is_cancelled` is true.
-  NameCounter(const NamespaceServices& services, InodeId rebuilt_directory)
+  // The caller adds the entries of `rebuilt_directory`, if it passes one. The long steps fail with
+  // ECANCELED once `is_cancelled` is true.
+  NameCounter(const NamespaceServices& services, InodeId rebuilt_directory = {})
       : services_(services), rebuilt_directory_(rebuilt_directory) {}
 
   // Has all nodes write their changes home, and reads all records from there without locks.
@@ -23,6 +23,9 @@ class NameCounter {
   // Lists each directory that the scan or an entry has shown since the last call. All buckets that
   // name a damaged directory count as its own, since its repair can keep them.
   Task<Result<>> count_names(const bool& is_cancelled);
+  // Reads all records again, to find the hard links that may have moved during count_names(). A
+  // name that was counted twice hides a lost one.
+  Task<Result<>> find_changed_links(const bool& is_cancelled);
   void add_entry(InodeId id, bool is_directory);
   // For an inode that may have lost a name, whatever its count.
   void add_suspect(InodeId id) { suspects_.insert(id); }
@@ -30,14 +33,15 @@ class NameCounter {
   [[nodiscard]] bool is_scanned(InodeId id) const { return find_inode(id) != nullptr; }
   [[nodiscard]] bool is_suspect(InodeId id) const { return suspects_.contains(id); }
   [[nodiscard]] uint32_t get_name_count(InodeId id) const;
+  // As of the scan, or 0.
+  [[nodiscard]] uint32_t get_link_count(InodeId id) const;
   // Returns how many of the names that the scanned inode `id` lacks can have been in the rebuilt
   // directory, or with `requires_certainty` must have been there.
   [[nodiscard]] uint32_t count_missing_names(InodeId id, bool requires_certainty) const;
-  // These two compare the present `fields` of the scanned inode `id` with those of the scan. The
-  // second is true after most changes of its names, and after no other change.
+  // Compares the present `fields` of the scanned inode `id` with those of the scan.
   [[nodiscard]] bool has_changed(InodeId id, const InodeFields& fields) const;
-  [[nodiscard]] bool has_changed_links(InodeId id, const InodeFields& fields) const;
-  // Returns the inodes with fewer names than links, and the suspects.
+  // Returns the inodes with fewer names than links, those of find_changed_links(), and the
+  // suspects.
   [[nodiscard]] std::set<InodeId> list_candidates() const;
   // Returns the scanned buckets that name `directory`, whether indexed or not. Omits the empty
   // ones, except in the rebuilt directory.
@@ -60,7 +64,10 @@ class NameCounter {
   using Entries = std::vector<std::pair<InodeId, bool>>;  // The arguments of add_entry().
 
   [[nodiscard]] const ScannedInode* find_inode(InodeId id) const;
+  Task<Result<>> visit_records(const bool& is_cancelled,
+                               void (NameCounter::*visit_record)(RecordNumber, const Metadata&));
   void add_record(RecordNumber number, const Metadata& record);
+  void compare_record(RecordNumber number, const Metadata& record);
   void add_directory(InodeId id);
   Task<Result<Entries>> read_listed_entries(InodeId directory);
   Task<Result<Entries>> read_scanned_entries(RecordNumber directory);
@@ -75,6 +82,8 @@ class NameCounter {
   std::vector<InodeId> pending_directories_;
   std::map<RecordNumber, InodeId> damaged_directories_;
   std::set<InodeId> suspects_;
+  std::set<InodeId> changed_inodes_;
+  bool has_hard_links_ = false;
 };
 
 }  // namespace rollfs

@@ -29,15 +29,17 @@ struct UnnamedInode {
 class NameRecovery {
  public:
   NameRecovery(const NamespaceServices& services, const NameCounter& counter,
-               std::set<InodeId> repaired_directories)
+               std::set<InodeId> repaired_directories, bool is_last_count)
       : services_(services),
         volume_(services.volume),
         counter_(counter),
-        repaired_directories_(std::move(repaired_directories)) {}
+        repaired_directories_(std::move(repaired_directories)),
+        is_last_count_(is_last_count) {}
 
-  Task<Result<>> run() {
+  Task<Result<std::set<InodeId>>> run(std::set<InodeId> candidates) {
     std::vector<Task<Result<>>> tasks;
-    for (const InodeId id : counter_.list_candidates()) {
+    tasks.reserve(candidates.size());
+    for (const InodeId id : candidates) {
       tasks.push_back(add_candidate(id));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks), kMaxConcurrentInodeCount));
@@ -50,7 +52,8 @@ class NameRecovery {
     if (!unnamed_inodes_.empty()) {
       CO_TRY(co_await fill_lost_and_found());
     }
-    co_return co_await volume_.log.checkpoint();
+    CO_TRY(co_await volume_.log.checkpoint());
+    co_return std::move(undecided_inodes_);
   }
 
  private:
@@ -161,7 +164,8 @@ class NameRecovery {
     co_return {};
   }
 
-  // Returns nothing if `id` has all its names. The caller has frozen `parent`, if that exists.
+  // Returns nothing if `id` has all its names or is undecided. The caller has frozen `parent`, if
+  // that exists.
   Task<Result<std::optional<UnnamedInode>>> check_child(InodeId id, RecordNumber parent,
                                                         bool is_listed) {
     const auto inode = CO_TRY(co_await lock_linked_inode(id, LockMode::kProtectedRead));
@@ -169,20 +173,34 @@ class NameRecovery {
       co_return std::nullopt;
     }
     const InodeFields& fields = (*inode)->get_fields();
-    const bool has_name = is_listed || get_parent_number(fields) != parent;
-    const bool is_suspect = counter_.is_suspect(id);
-    // The count misses a name that moves to a directory which it has passed.
-    const bool may_have_all_names =
-        !is_suspect && counter_.is_scanned(id) && counter_.has_changed(id, fields) &&
-        (has_name || (fields.has_removed_link && counter_.get_name_count(id) > 0));
-    if ((has_name && fields.link_count == 1) || may_have_all_names ||
-        (!is_suspect && counter_.get_name_count(id) >= fields.link_count)) {
+    const bool has_moved = get_parent_number(fields) != parent;
+    const bool is_in_last_parent = is_listed || (has_moved && !fields.has_removed_link);
+    if (is_in_last_parent && fields.link_count == 1) {
       co_return std::nullopt;
     }
-    // An offline repair of release 1.3.0 can have moved a file without setting its last parent.
-    const bool may_have_moved = is_suspect && !S_ISDIR(fields.mode);
+    if (counter_.is_suspect(id)) {
+      // An offline repair of release 1.3.0 can have moved a file without setting its last parent.
+      co_return UnnamedInode{id, parent, !is_in_last_parent && S_ISDIR(fields.mode)};
+    }
+    const uint32_t name_count = counter_.get_name_count(id);
     // A file without a last parent has got no name in format 2, so its count is exact.
-    co_return UnnamedInode{id, parent, !has_name && !may_have_moved && !fields.has_removed_link};
+    if (!is_in_last_parent && !fields.has_removed_link && name_count < fields.link_count) {
+      co_return UnnamedInode{id, parent, /*is_certain=*/true};
+    }
+    if (!counter_.is_scanned(id) || !counter_.has_changed(id, fields)) {
+      if (name_count >= fields.link_count) {
+        co_return std::nullopt;
+      }
+    } else if (!is_last_count_) {
+      // The count can have missed a name, doubled one, or included one that no longer exists.
+      undecided_inodes_.insert(id);
+      co_return std::nullopt;
+    } else if (is_in_last_parent || ((name_count > 0 || has_moved) &&
+                                     fields.link_count >= counter_.get_link_count(id))) {
+      // A file that had a name still has one unless its link count has fallen.
+      co_return std::nullopt;
+    }
+    co_return UnnamedInode{id, parent, /*is_certain=*/false};
   }
 
   // Returns a bucket with room for `entry`, to whose name it appends '+' while that exists.
@@ -214,7 +232,7 @@ class NameRecovery {
     }
     Inode& inode = **locked;
     const bool has_moved = get_parent_number(inode.get_fields()) != unnamed.parent;
-    if (has_moved && inode.get_fields().link_count == 1) {
+    if (has_moved && inode.get_fields().link_count == 1 && !inode.get_fields().has_removed_link) {
       co_return {};
     }
     const Reservation reservation =
@@ -276,7 +294,9 @@ class NameRecovery {
   Volume& volume_;
   const NameCounter& counter_;
   std::set<InodeId> repaired_directories_;
+  bool is_last_count_;
   std::set<InodeId> checked_inodes_;
+  std::set<InodeId> undecided_inodes_;
   std::set<RecordNumber> certain_parents_;
   std::map<RecordNumber, std::set<InodeId>> candidates_;  // By get_parent_number().
   std::vector<UnnamedInode> unnamed_inodes_;              // They go to lost+found.
@@ -284,10 +304,13 @@ class NameRecovery {
 
 }  // namespace
 
-Task<Result<>> recover_names(const NamespaceServices& services, const NameCounter& counter,
-                             std::set<InodeId> repaired_directories) {
-  NameRecovery recovery(services, counter, std::move(repaired_directories));
-  co_return co_await recovery.run();
+Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
+                                              const NameCounter& counter,
+                                              std::set<InodeId> candidates,
+                                              std::set<InodeId> repaired_directories,
+                                              bool is_last_count) {
+  NameRecovery recovery(services, counter, std::move(repaired_directories), is_last_count);
+  co_return co_await recovery.run(std::move(candidates));
 }
 
 }  // namespace rollfs

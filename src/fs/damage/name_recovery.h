@@ -5,11 +5,17 @@
 
 namespace rollfs {
 
-// Checks the candidates of `counter` under their locks. One that has certainly lost its name in one
+// Checks the `candidates` under their locks. One that has certainly lost its name in one
 // of the `repaired_directories` gets the name #INODE there, and any other in a lost+found that only
 // root can access. An uncertain name raises the link count, which can only leak. Leaves the inodes
 // of the damaged directories of `counter` to their repair. May be repeated after an interruption.
-Task<Result<>> recover_names(const NamespaceServices& services, const NameCounter& counter,
-                             std::set<InodeId> repaired_directories);
+//
+// Returns the candidates that need another count, since they have changed during this one. With
+// `is_last_count` it returns none, and names each of those unless that provably has a name.
+Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
+                                              const NameCounter& counter,
+                                              std::set<InodeId> candidates,
+                                              std::set<InodeId> repaired_directories,
+                                              bool is_last_count);
 
 }  // namespace rollfs

@@ -57,9 +57,7 @@ def main() -> int:
             with contextlib.suppress(OSError):
                 wrong_count += read_file(path) != data
     print(f"{missing_protections=}")
-    print(
-        f"damaged files of {DAMAGED_COUNT} that were read without an error: expected=0 actual={wrong_count}"
-    )
+    print(f"damaged files read without an error: expected=0 actual={wrong_count}/{DAMAGED_COUNT}")
     return int(wrong_count > 0)
 
 

@@ -1,0 +1,18 @@
+# The online repair left a file without a name if its other link was removed meanwhile
+
+**Found by** an independent tester, a model, in an earlier fix of this release.
+
+**Symptom.** Files were published with `link`, and their staging links were removed while `scrub --repair` replaced the bucket with the published names. 5 of 150 files had no path, and the scrub succeeded.
+
+**Cause.** The check compared an old [count of names](online_repair_loses_once_linked_file.md) with a new link count. Reading found two more forms. A link that moved was counted twice, so its file
+was never checked. And a new last parent passed for proof of a name, although that link could have been removed since.
+
+**Fix.** A count decides only for an inode that has not changed since the scan. A second scan finds the hard links that changed during the count. Changed inodes are counted again, up to twice.
+After that, one stays unnamed only with proof of a name: its frozen last parent lists it, or it had a name and its link count has not fallen. Any other goes to `lost+found`.
+
+One case remains. A file that has a name and changes during all three counts does not get its lost link back, and the repair succeeds. Failing instead would let
+[one healthy link that keeps moving](online_repair_links_healthy_files.md) block every repair. An exact count would have to stop all renames while it lists all directories.
+
+**Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change (counted). Ordinary calls are unchanged.
+
+**Test.** `tests/scenarios/regressions/damage/online_repair_leaves_file_nameless.py` and `ConcurrentRepairTest.NamesFilesWhoseOtherLinkMovesAndDisappears`.
