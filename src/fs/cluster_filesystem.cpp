@@ -513,7 +513,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return xattrs_.change_xattr(id, std::move(change));
   }
 
-  Task<Result<SealState>> read_seal(InodeId id) override { return seals_.read_seal(id); }
+  Task<Result<SealState>> read_seal(InodeId id) override {
+    return is_snapshot_inode(id) ? snapshot_namespace_.read_seal(id) : seals_.read_seal(id);
+  }
 
   Task<Result<>> change_seal(InodeId id, const SealChange& change) override {
     return is_applied(change.receipt) ? Result<>() : seals_.change_seal(id, change);

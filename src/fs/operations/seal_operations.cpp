@@ -1,17 +1,14 @@
 #include "fs/operations/seal_operations.h"
 
 #include "base/log.h"
+#include "fs/inode/seal_state.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
 
 Task<Result<SealState>> SealOperations::read_seal(InodeId id) {
-  return and_then(services_.inodes.read_stat_fields(id), [](const InodeFields& fields) {
-    if (fields.is_sealed) {
-      return SealState::kSealed;
-    }
-    return fields.seals_on_close ? SealState::kOnClose : SealState::kNone;
-  });
+  return and_then(services_.inodes.read_stat_fields(id),
+                  [](const InodeFields& fields) { return get_seal_state(fields); });
 }
 
 // The stores of a closed file can still be on their way, and their write-back needs the lock.

@@ -2,6 +2,7 @@
 
 #include "fs/directory/listing_builder.h"
 #include "fs/directory/name_resolver.h"
+#include "fs/inode/seal_state.h"
 #include "fs/operations/xattr_operations.h"
 
 namespace rollfs {
@@ -121,6 +122,14 @@ Task<Result<Xattrs>> SnapshotNamespace::read_xattrs(InodeId id) {
   const LockedSnapshotInode inode = CO_TRY(co_await cache_.lock_inode(id));
   CO_TRY(co_await inode->xattrs.load());
   co_return inode->xattrs.get_all();
+}
+
+Task<Result<SealState>> SnapshotNamespace::read_seal(InodeId id) {
+  if (id == kSnapshotListInode) {
+    co_return SealState::kNone;
+  }
+  const LockedSnapshotInode inode = CO_TRY(co_await cache_.lock_inode(id));
+  co_return get_seal_state(inode->get_fields());
 }
 
 Task<Result<AccessRules>> SnapshotNamespace::read_access_rules(InodeId id) {

@@ -30,6 +30,7 @@ class SnapshotNamespace {
   Task<Result<>> add_reference(InodeId id);
   Task<Result<Attributes>> get_attributes(InodeId id);
   Task<Result<Xattrs>> read_xattrs(InodeId id);
+  Task<Result<SealState>> read_seal(InodeId id);
   Task<Result<AccessRules>> read_access_rules(InodeId id);
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,
                                                            size_t max_count);
