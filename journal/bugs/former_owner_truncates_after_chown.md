@@ -10,6 +10,9 @@ it had to.
 **Fix:** It decides under the lock, by comparing the current permissions with those that the kernel had when the request
 started. If they differ and the credentials are unknown, the kernel repeats the call. A touch was always checked.
 
+A first version asked for that repetition after any change of the mode, which gave `ESTALE` in `uninspectable_group_member_refused.py`. Only a change of
+the owners or the loss of a write bit counts.
+
 **Cost:** By count: none for unchanged permissions. On a volume with ACLs, a truncation by path also loads the extended
 attributes.
 

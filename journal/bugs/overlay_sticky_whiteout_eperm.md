@@ -12,6 +12,9 @@ sticky bit.
 decides, because the kernel may have checked a file that another node has since replaced. A sticky bit that a SETATTR
 has set is stored under the lock that `setxattr` takes, so the kernel's check counts then.
 
-**Cost:** None.
+Further seeds of `modes_match_local_filesystem.py` found two more refusals, both after a change of the directory's ACL. For a whiteout, the kernel now
+repeats its check. And a request with another group than its thread's counts as one with unknown credentials.
+
+**Cost:** By count: a check that needs `/proc` reads the thread's status twice.
 
 **Test:** `regressions/permissions/overlay_sticky_whiteout_eperm.py`.

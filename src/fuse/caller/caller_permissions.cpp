@@ -104,6 +104,10 @@ bool CallerPermissions::is_permitted_by_mode(const AccessRules& rules, uint32_t 
 bool CallerPermissions::load_credentials() {
   if (!credentials_) {
     credentials_ = read_thread_credentials(header_.pid);
+    // Overlayfs creates a file with the user of its caller, and the group that the file will have.
+    if (apply_thread_credentials(header_).value_or(header_).gid != header_.gid) {
+      credentials_.reset();
+    }
   }
   return credentials_ && credentials_->user_id == header_.uid;
 }

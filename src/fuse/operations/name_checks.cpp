@@ -50,9 +50,11 @@ Result<> NameChecker::check_sticky_removal(const CheckedName& checked, const Per
   }
   // Overlayfs replaces a whiteout with the user ID of its caller and the capabilities of its
   // mounter.
-  const bool is_whiteout = file.mode == S_IFCHR;
-  if ((is_capable.has_value() && !is_whiteout) || checked.kernel_check != KernelCheck::kValid) {
-    return make_error(is_capable.has_value() ? EPERM : ESTALE);
+  if (is_capable.has_value() && file.mode != S_IFCHR) {
+    return make_error(EPERM);
+  }
+  if (checked.kernel_check != KernelCheck::kValid) {
+    return make_error(ESTALE);
   }
   // The kernel has permitted the call for the owner that it has stored.
   const AttributeTracker& tracker =

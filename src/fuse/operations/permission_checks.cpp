@@ -40,7 +40,10 @@ Result<> Operations::check_attribute_access(const Request& request, const Attrib
         (!filesystem_.has_acls() || request.header.uid == checked.user_id)) {
       return {};
     }
-    if (checked != rules.permissions && checked.mode != 0 && request.header.uid != 0 &&
+    const bool may_have_lost_access =
+        !checked.has_same_ownership(rules.permissions) ||
+        (checked.mode & ~rules.permissions.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0;
+    if (may_have_lost_access && checked.mode != 0 && request.header.uid != 0 &&
         !CallerPermissions(request.header).may_access(rules, W_OK).has_value()) {
       return make_error(ESTALE);
     }

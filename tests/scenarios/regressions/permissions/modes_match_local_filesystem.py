@@ -17,7 +17,7 @@ from contextlib import ExitStack
 from fault_cluster import Cluster, exit_with_verdict
 from overlay import mount_overlay
 
-SEEDS = [int(argument) for argument in sys.argv[2:] if argument.isdigit()] or range(6)
+SEEDS = [int(argument) for argument in sys.argv[2:] if argument.isdigit()] or range(9)
 CALL_COUNT = 400
 GROUPS_BY_USER = {0: [0], 1001: [2001], 1002: [2002, 2001], 1003: [2003]}
 GROUP_IDS = [0, 2001, 2002, 2003]
