@@ -7,7 +7,7 @@
 **Cause:** `PageWatcher` released a dropped page after 60 s, or after 5 s beyond its limit of 64 MiB, although the read still had it pinned.
 
 **Fix:** The limit on the age is gone. Beyond 64 MiB, a page older than 5 s is released only if a scan of `/proc` finds no blocked read into it and no blocked
-`process_vm_writev`. If 64 MiB more are waiting, the oldest count as unwatched.
+`process_vm_writev` to a process that maps a file of the mount. If 64 MiB more are waiting, the oldest count as unwatched.
 
 **Still open:** an asynchronous read has no blocked call that shows its buffer. It can lose its data if it takes over 5 s in which the node writes back 64 MiB.
 

@@ -70,14 +70,25 @@ PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, d
   return ranges;
 }
 
-// `mappings` are those of the process. The buffer of process_vm_writev() is in another one.
+// `call` is a process_vm_writev(), which names its target in the PID namespace of `thread`.
+bool may_write_to_mapping(const Path& thread, const BlockedSystemCall& call, dev_t device) {
+  std::error_code error;
+  return !std::filesystem::equivalent(thread / "ns/pid", "/proc/self/ns/pid", error) ||
+         std::ranges::any_of(
+             list_file_mappings(fmt::format("/proc/{}", static_cast<pid_t>(call.arguments[0])),
+                                device),
+             &FileMapping::is_shared_and_writable);
+}
+
+// `mappings` are those of the process of `threads`.
 std::optional<PinnedRanges> list_pinned_ranges(const std::vector<Path>& threads, dev_t device,
                                                const std::vector<FileMapping>& mappings) {
   PinnedRanges ranges;
   for (const Path& thread : threads) {
     const pid_t thread_id = std::stoi(thread.filename());
     const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-    if (call && call->number == SYS_process_vm_writev) {
+    if (call && call->number == SYS_process_vm_writev &&
+        may_write_to_mapping(thread, *call, device)) {
       return std::nullopt;
     }
     if (call && !mappings.empty()) {
