@@ -13,3 +13,8 @@ during a punch, and calls `mprotect` and stores before that punch returns, gets 
 **Cost:** None.
 
 **Test:** `regressions/mapping/punch_marks_read_only_mapping_lost.py`.
+
+**A second cause:** On a machine with other clusters, the scenario still failed in 10 of 64 runs, against 0 of 16 on 1.3.0. The
+scan had begun to use `map_files` for every shared mapping of every process. That probably waited for address spaces that calls to
+stalled mounts had locked, so the scan timed out and assumed a store. It now uses `map_files` only for mappings of this mount or of
+a possible overlay, and 48 of 48 runs passed.

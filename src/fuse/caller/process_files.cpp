@@ -10,12 +10,15 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <sstream>
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
+#include "base/parse.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/caller/file_identity.h"
+#include "fuse/caller/thread_status.h"
 
 namespace rollfs {
 namespace {
@@ -42,7 +45,30 @@ bool was_opened_for_writing(const std::string& link) {
   return ::lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0;
 }
 
+// `device_text` is a field of `maps`. An overlay that has been detached is in no mount table.
+bool may_be_overlay(const std::string& thread_id, const std::string& device_text) {
+  constexpr int kBase = 16;
+  if (!device_text.starts_with("00:")) {
+    return false;
+  }
+  const dev_t device = makedev(0, std::stoul(device_text.substr(3), nullptr, kBase));
+  return read_filesystem_type(parse_integer<pid_t>(thread_id).value_or(0), device)
+             .value_or("overlay") == "overlay";
+}
+
 }  // namespace
+
+std::optional<std::string> read_filesystem_type(pid_t thread_id, dev_t device) {
+  constexpr std::string_view kSeparator = " - ";
+  const std::string mounts = read_thread_file(thread_id, "mountinfo");
+  const size_t separator =
+      mounts.find(kSeparator, mounts.find(fmt::format(" {}:{} ", major(device), minor(device))));
+  if (separator == std::string::npos) {
+    return std::nullopt;
+  }
+  const size_t begin = separator + kSeparator.size();
+  return mounts.substr(begin, mounts.find(' ', begin) - begin);
+}
 
 std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
@@ -76,6 +102,7 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
   // Each line is: addresses, permissions, offset, device, inode, path.
   const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
   std::vector<FileMapping> mappings;
+  std::map<std::string, bool> overlay_devices;
   std::string thread_id;
   std::ifstream lines = open_maps(process_directory, thread_id);
   for (std::string line; std::getline(lines, line);) {
@@ -93,19 +120,24 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
         permissions >> mapping.file_offset >> device_text >> std::dec >> mapping.inode_number >>
         std::ws;
     mapping.is_shared = permissions.ends_with('s');
-    // The directory of a thread has map_files only directly below /proc.
+    // The directory of a thread has map_files only directly below /proc. Unlike `maps`, it waits
+    // for the address space, which a process can keep locked in a call to another mount.
     const std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id,
                                          mapping.begin_address, mapping.end_address);
-    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
-    mapping.allows_stores =
-        mapping.is_shared_and_writable || (mapping.is_shared && was_opened_for_writing(link));
     if (!is_on_device) {
-      const CachedStatus file = identify_file(link, device);
+      const auto [entry, is_new] = overlay_devices.try_emplace(device_text);
+      if (is_new) {
+        entry->second = may_be_overlay(thread_id, device_text);
+      }
+      const CachedStatus file = entry->second ? identify_file(link, device) : CachedStatus();
       if (file.device != device) {
         continue;
       }
       mapping.inode_number = file.inode_number;
     }
+    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
+    mapping.allows_stores =
+        mapping.is_shared_and_writable || (mapping.is_shared && was_opened_for_writing(link));
     if (std::getline(fields, mapping.path)) {
       mappings.push_back(std::move(mapping));
     }

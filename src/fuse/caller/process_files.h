@@ -43,6 +43,9 @@ struct FuseFileHandle {
 // A process can exit at any time, which ends the listing.
 std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory);
 
+// Returns nothing if the thread sees no mount of `device`.
+std::optional<std::string> read_filesystem_type(pid_t thread_id, dev_t device);
+
 // Follows the link `path` to a file of a FUSE mount. Returns nothing on failure.
 std::optional<uint32_t> read_fuse_generation(const std::filesystem::path& path);
 // Sends no request to any filesystem. Returns zeros on failure.
