@@ -21,5 +21,6 @@ per 32 KiB, or 128 KiB on a large volume (counted).
 
 The window first scaled with the log, which has 4 MiB with large sectors. That exhausted the spare space of a converted
 volume of 1 GiB in 9 of 80 simulated runs with nearly all slots in use. It still does in 2 of 200, after some 20 failures.
+With `end-quarantine` as the remedy, 4 of 400 further runs did not recover, each after an exhaustion.
 A tester, a model, exhausted a converted volume of 128 MiB with 48 kills of one node, where 1.3.0 survived 70. Such a join
 right after a kill also takes 3 s instead of 0.1 s, since the move waits for the eviction of the dead member.

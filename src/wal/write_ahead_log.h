@@ -148,7 +148,6 @@ class WriteAheadLog {
   void advance_periodic_commit(Duration max_advance);
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
-  Task<Result<>> commit_with_proof() { return commit(); }
   // The same, but on a busy node first waits for up to 2 ms for the next commit of another caller.
   Task<Result<>> commit_shared();
   void start_shared_commit();
