@@ -2,7 +2,7 @@
 
 **Found by:** The developer, a model, while fixing [upgrade_fails_ring_write](upgrade_fails_ring_write.md).
 
-**Symptom:** The write that waits during the pause gives `EINTR` and changes nothing, if it is not at the end of the file and another node uses the file or the descriptor has `O_APPEND`.
+**Symptom:** The write that waits during the pause gives `EINTR` and changes nothing, if it is not at the end of the file and either another node uses the file or the descriptor has `O_APPEND`.
 
 **Cause:** Releases before 1.3.1 do not pass on the sizes that the kernel has cached. The write may be an append that another node has overtaken, and io_uring does not show its flags.
 

@@ -6,8 +6,8 @@
 
 **Cause:** As in [upgrade_fails_ring_write](upgrade_fails_ring_write.md). With `O_APPEND`, a possible append offset counted as an append.
 
-**Fix:** The same. If the old daemon has passed no bounds, the write now fails with `EINTR` instead of being guessed.
+**Fix:** The same. If the old daemon has passed no bounds, the write fails with `EINTR`, unless another node uses the file.
 
-**Cost:** During an upgrade from a release before 1.3.1, one uninspectable append that another node has overtaken can give `EINTR`.
+**Cost:** None. It remains as [old_release_appends_shared_noappend_write](old_release_appends_shared_noappend_write.md).
 
 **Test:** `tests/scenarios/regressions/upgrade/upgrade_appends_noappend_write.py`, `tests/scenarios/regressions/upgrade/new_daemon_misplaces_ring_write.py`.

@@ -345,7 +345,7 @@ Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, si
 
 // `extents` are those of one leaf that overlap [begin, end). Unwritten blocks can be written in
 // place, so new ones replace those that a snapshot retains. If other calls have exhausted the space
-// or the quota since preallocate(), their range stays a hole.
+// since preallocate(), their range stays a hole. They inherit the quota of the retained ones.
 Task<Result<>> FileData::make_unwritten(Inode& inode, Extents extents, uint64_t begin,
                                         uint64_t end) {
   Reservation reservation = CO_TRY(co_await prepare_zeroing(inode, extents, begin, end));
@@ -354,23 +354,24 @@ Task<Result<>> FileData::make_unwritten(Inode& inode, Extents extents, uint64_t 
   }
   Extents unwritten;
   Extents retained;
+  uint64_t retained_count = 0;
   for (Extent& extent : extents) {
     extent = extent.clip_to(begin, end);
     if (inode.has_retained_block(extent.key, extent.get_end())) {
+      retained_count += extent.length;
       retained.push_back(extent);
     } else {
       unwritten.push_back(extent.to_unwritten());
     }
   }
+  QuotaReservation quota = quotas_.reserve_replacement(make_block_charge(inode, retained_count));
   replace_extents(inode, extents.front().key, extents.back().get_end(), std::move(unwritten));
   free_blocks(inode, retained);
   inode.zeroing_sequence = volume_.log.get_running_sequence();
   reservation = {};
   for (const Extent& extent : retained) {
     count_probe("fs.retained_range_zeroed");
-    Result<QuotaReservation> quota =
-        co_await quotas_.reserve(make_block_charge(inode, extent.length));
-    if (!quota || !co_await allocate_unwritten(inode, extent.key, extent.get_end(), *quota)) {
+    if (!co_await allocate_unwritten(inode, extent.key, extent.get_end(), quota)) {
       break;
     }
   }

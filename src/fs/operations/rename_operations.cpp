@@ -148,8 +148,8 @@ Task<Result<bool>> move_to_directory_project(const NamespaceServices& services, 
     co_return false;
   }
   Inode& inode = **locked.inode;
-  ProjectChange change =
-      CO_TRY(co_await prepare_move(services, locked, locked, RenameMode::kReplace));
+  ProjectChange change = CO_TRY(co_await prepare_project_change(
+      services.quotas, inode, inode.get_fields().project_id, locked.directory_rules.project_id));
   if (change.project_id == inode.get_fields().project_id) {
     co_return false;
   }

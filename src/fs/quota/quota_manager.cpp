@@ -306,6 +306,11 @@ Task<Result<LockGuard>> QuotaManager::recall_grants(QuotaKey key) {
   co_return guard;
 }
 
+Task<bool> QuotaManager::is_recalled(QuotaKey key) {
+  co_return !co_await volume_.locks.acquire(make_account_lock_name(key), LockMode::kProtectedRead,
+                                            LockQueueing::kTry);
+}
+
 Task<Result<LockGuard>> QuotaManager::lock_exclusively(QuotaLock lock) const {
   return volume_.locks.acquire(make_quota_lock_name(lock), LockMode::kExclusive);
 }

@@ -65,6 +65,8 @@ class QuotaManager : private LockHooks {
   Task<Result<QuotaUsage>> read_usage(std::vector<QuotaKey> keys);
   // Adds `difference` to the usage of `key`, and cancels the grants that no slot holds.
   Task<Result<>> correct_account(QuotaKey key, QuotaAmount difference);
+  // True while a call of any node recalls the grants of `key`, or waits for its orphans.
+  Task<bool> is_recalled(QuotaKey key);
   Task<Result<LockGuard>> lock_exclusively(QuotaLock lock) const;
 
   QuotaLedger& get_ledger() { return ledger_; }

@@ -149,12 +149,27 @@ Task<bool> QuotaService::try_collect_usage() {
       (co_await quotas_.can_store_all_accounts()).value_or(false);
 }
 
+// The collection does not name the account, but its caller holds the lock of that.
 Task<> QuotaService::finish_orphans() {
-  return services_.orphans.finish_unused_orphans([this](const InodeFields& fields) {
-    return std::ranges::any_of(get_quota_owners(fields), [this](QuotaKey key) {
-      return quotas_.get_ledger().get_limits().contains(key);
-    });
-  });
+  std::set<QuotaKey> limited_keys;
+  for (const PendingOrphan& orphan : services_.orphans.list_orphans(SIZE_MAX)) {
+    if (const std::shared_ptr<Inode> inode = services_.inodes.find(orphan.id.number)) {
+      std::ranges::copy_if(
+          get_quota_owners(inode->get_fields()), std::inserter(limited_keys, limited_keys.end()),
+          [this](QuotaKey key) { return quotas_.get_ledger().get_limits().contains(key); });
+    }
+  }
+  std::set<QuotaKey> recalled_keys;
+  for (const QuotaKey key : limited_keys) {
+    if (co_await quotas_.is_recalled(key)) {
+      recalled_keys.insert(key);
+    }
+  }
+  const auto is_recalled = [&](const InodeFields& fields) {
+    return std::ranges::any_of(get_quota_owners(fields),
+                               [&](QuotaKey key) { return recalled_keys.contains(key); });
+  };
+  co_await services_.orphans.finish_unused_orphans(is_recalled);
 }
 
 Task<Result<>> QuotaService::load_path(InodeId directory) {

@@ -420,8 +420,12 @@ Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFiel
                             !grace_period.is_active(GraceKind::kClaimDelivery);
     const bool is_unused = orphan.state == OrphanState::kLocking
                                ? is_being_dropped(orphan.lock_request_time)
-                               : orphan.state == OrphanState::kUnreferenced;
+                               : orphan.state == OrphanState::kUnreferenced &&
+                                     (deferred_count_ == 0 || inodes_.find(orphan.id.number));
     return is_unused && !is_claimed && is_candidate(orphan);
+  };
+  const auto may_await_grace_period = [&](const ListedOrphan& orphan) {
+    return orphan.state == OrphanState::kUnreferenced && is_listed_unused(orphan);
   };
   const auto is_private_unused = [&](const auto& item) {
     return is_being_dropped(item.second.start_time) && is_candidate(item.second);
@@ -429,7 +433,8 @@ Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFiel
   while (loop.get_time() < start_time + kReferenceDropTimeout &&
          (std::any_of(pending_orphans_.begin(), pending_orphans_.end(), is_listed_unused) ||
           std::ranges::any_of(private_orphans_, is_private_unused))) {
-    if (deferred_count_ > 0) {
+    if (deferred_count_ > 0 &&
+        std::any_of(pending_orphans_.begin(), pending_orphans_.end(), may_await_grace_period)) {
       grace_period.handle_space_shortage();
     }
     co_await sleep_for(loop, kPollInterval);

@@ -103,10 +103,12 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   co_return {};
 }
 
-// True if `offset` counts as an append offset only because no WriteHistory was inherited.
+// True if `offset` counts as an append offset only because no WriteHistory was inherited, and no
+// other node uses the file.
 bool OpenFileTracker::is_offset_unexplained(KernelInodeId inode, uint64_t offset) {
   const SizeBounds offsets = sizes_.get_state(inode).get_append_offsets();
   return offsets.max >= kMaxFileSize && offsets.contains(offset) &&
+         filesystem_->is_unwatched_file(table_.get_inode(inode).id) &&
          (offsets.min == 0 ||
           offset > filesystem_->find_latest_size(table_.get_inode(inode).id).value_or(offsets.min));
 }
