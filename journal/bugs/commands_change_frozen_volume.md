@@ -6,10 +6,11 @@
 
 **Cause:** The freeze held only requests of the kernel.
 
-**Fix:** Changing commands wait for the thaw, and are dropped if their client has exited by then. The schedule pauses.
-A `close` waits too if its node has the file open for writing and would seal it. Holding the seal was rejected: an `open` for writing does not wait for the thaw, so it could
-reach a file that should be sealed. The last `munmap` of a closed file sends no FLUSH, and still seals it.
+**Fix:** In part. Changing commands wait for the thaw, and are dropped if their client has exited by then. The schedule pauses.
+**A close still seals its file.** Holding the seal was rejected: an `open` for writing does not wait for the thaw, so it could
+reach a file that should be sealed. Holding the FLUSH was built (a6e02071) and undone: it does not show the access mode, so
+[readers waited](freeze_blocks_close_of_reader.md) too.
 
-**Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout. A FLUSH does not show the access mode, so a reader's `close` on that node waits too.
+**Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout.
 
-**Test:** `regressions/backup/commands_wait_for_thaw.py`, and `regressions/backup/commands_change_frozen_volume.py` for the seal.
+**Test:** `regressions/backup/commands_wait_for_thaw.py`, and `known_issues/backup/commands_change_frozen_volume.py` for the seal.

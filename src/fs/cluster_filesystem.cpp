@@ -454,10 +454,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void record_writable_close(InodeId id) override { seals_.start_sealing(id); }
 
-  [[nodiscard]] bool may_seal_at_close(InodeId id) const override {
-    return seals_.may_seal_at_close(id);
-  }
-
   void record_close(InodeId id) override {
     open_files_.record_close(id);
     files_.get_deferred_writes().handle_last_close(id);

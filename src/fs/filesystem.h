@@ -419,8 +419,6 @@ class Filesystem {
   virtual void record_close(InodeId /*id*/) {}
   // Follows the close of the last writable descriptor of the file on this node.
   virtual void record_writable_close(InodeId /*id*/) {}
-  // False if that call would not seal the file.
-  [[nodiscard]] virtual bool may_seal_at_close(InodeId /*id*/) const { return false; }
   // Precedes the reply to each close. After true, that reply must follow finish_close().
   [[nodiscard]] virtual bool prepare_close(InodeId /*id*/) { return false; }
   // Commits the deferred changes. If the new file was taken for a scratch file, makes other nodes

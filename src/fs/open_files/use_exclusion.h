@@ -29,8 +29,7 @@ class UseExclusion : private LockHooks {
   Task<bool> has_remote_writer(const LockedInode& inode);
   // A candidate may have InodeFields::seals_on_close. The close of any other file takes no lock.
   void add_seal_candidate(InodeId id);
-  [[nodiscard]] bool is_seal_candidate(InodeId id) const { return seal_candidates_.contains(id); }
-  void erase_seal_candidate(InodeId id) { seal_candidates_.erase(id); }
+  bool take_seal_candidate(InodeId id) { return seal_candidates_.erase(id) > 0; }
 
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,

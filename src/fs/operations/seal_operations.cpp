@@ -78,16 +78,10 @@ Task<Result<>> SealOperations::seal_file(LockedInode inode, ChangeReceipt* recei
   co_return co_await volume.log.commit();
 }
 
-bool SealOperations::may_seal_at_close(InodeId id) const {
-  const std::shared_ptr<Inode> cached = services_.inodes.find(id.number);
-  return cached ? cached->get_fields().seals_on_close
-                : services_.files.get_open_files().get_uses().is_seal_candidate(id);
-}
-
 void SealOperations::start_sealing(InodeId id) {
-  const bool may_seal = may_seal_at_close(id);
-  services_.files.get_open_files().get_uses().erase_seal_candidate(id);
-  if (!may_seal) {
+  const bool is_candidate = services_.files.get_open_files().get_uses().take_seal_candidate(id);
+  const std::shared_ptr<Inode> cached = services_.inodes.find(id.number);
+  if (cached ? !cached->get_fields().seals_on_close : !is_candidate) {
     return;
   }
   tasks_.spawn_inline(then(seal_closed_file(id), [id](const Result<>& result) {

@@ -13,7 +13,6 @@ class SealOperations {
   Task<Result<SealState>> read_seal(InodeId id);
   Task<Result<>> change_seal(InodeId id, SealChange change);
 
-  [[nodiscard]] bool may_seal_at_close(InodeId id) const;
   // Follows the last writable close of `id` on this node.
   void start_sealing(InodeId id);
   // Returns when those seals are durable or refused.

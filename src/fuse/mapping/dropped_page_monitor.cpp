@@ -36,10 +36,7 @@ uint64_t read_storage_counter(pid_t process_id) {
 }
 
 bool is_fuse_device(pid_t thread_id, dev_t device) {
-  const std::string mounts = read_thread_file(thread_id, "mountinfo");
-  const size_t type =
-      mounts.find(" - ", mounts.find(fmt::format(" {}:{} ", major(device), minor(device))));
-  return type != std::string::npos && std::string_view(mounts).substr(type).starts_with(" - fuse");
+  return read_filesystem_type(thread_id, device).value_or("").starts_with("fuse");
 }
 
 // FOPEN_DIRECT_IO pins the buffer without O_DIRECT.

@@ -145,7 +145,7 @@ void KernelSession::close_descriptor(RequestIterator request) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
     channel_.send_error(request->header.unique, EIO);
-  } else if (prepare_close(inode) || may_ignore_loss || is_frozen_close(*request) ||
+  } else if (prepare_close(inode) || may_ignore_loss ||
              store_errors_.get_reports().get_written_end(*request) > 0) {
     submit_request(*request);
     return;
@@ -153,14 +153,6 @@ void KernelSession::close_descriptor(RequestIterator request) {
     finish_close(*request);
   }
   requests_.erase(request);
-}
-
-bool KernelSession::is_frozen_close(const Request& request) const {
-  const KernelInode& state = table_.get_inode(request.header.nodeid);
-  return request.header.opcode == FUSE_FLUSH &&
-         scheduler_.get_change_policy() == ChangePolicy::kWait && filesystem_ != nullptr &&
-         state.has_reference && open_files_.get_open_counts(state.id).writable > 0 &&
-         filesystem_->may_seal_at_close(state.id);
 }
 
 bool KernelSession::prepare_close(KernelInodeId inode) {

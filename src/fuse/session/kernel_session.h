@@ -122,8 +122,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // Handles a request that needs neither the filesystem nor the lease.
   Result<> handle_session_request(const Request& request);
   void close_descriptor(RequestIterator request);
-  // True for a FLUSH during a freeze that may be followed by a RELEASE which seals the file.
-  [[nodiscard]] bool is_frozen_close(const Request& request) const;
   // Returns true if a FLUSH of `inode` must wait for Filesystem::finish_close().
   bool prepare_close(KernelInodeId inode);
   void finish_close(const Request& request);

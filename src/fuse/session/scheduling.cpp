@@ -35,8 +35,8 @@ std::array<KernelInodeId, 2> list_named_inodes(const Request& request) {
 void KernelSession::submit_request(PendingRequest& request) {
   request.is_repeatable =
       Operations::find_handler(request.header.opcode).is_repeatable || request.worker_job;
-  request.is_change = !request.is_repeatable || is_frozen_close(request);
-  if (!request.is_repeatable) {
+  request.is_change = !request.is_repeatable;
+  if (request.is_change) {
     attach_receipt(request);
   }
   if (!request.is_resent()) {  // fuse_resend() puts those before all others.
