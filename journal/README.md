@@ -2,7 +2,8 @@
 
 Each file records one decision: the problem, the options, the numbers and what failed. A file describes the code at the time
 of its decision, and [the manual](../README.md#documentation) the present. [Open faults](open-faults.md) lists what is wrong or missing.
-[bugs/](bugs) has one file for each bug that 1.2.1 fixed or examined: its finder, symptom, cause, fix, cost and test.
+[bugs/](bugs) has one file for each bug that was fixed or examined: its finder, symptom, cause, fix, cost and test.
+The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) have their own files.
 
 ## Design and storage
 

@@ -4,56 +4,58 @@ The open bugs, misses and unfinished work, with the worst first in each group. R
 
 ## Bugs with a scenario
 
-The [known issues](../docs/known-issues.md) give their triggers and effects. Each linked file has the attempt, the proof or the analysis.
+The [known issues](../docs/known-issues.md) name each scenario, with its trigger and effect. [bugs/](bugs) has the attempt, the proof or the analysis,
+mostly under the same name. For most, no fix has been tried yet.
 
 | State of the fix | Scenarios |
 |---|---|
-| **Not reached:** caused by the fix of a worse bug | [`frozen_truncation_blocks_reads`](bugs/frozen_truncation_blocks_reads.md), [`extension_fails_page_read`](cached-size.md#what-remains) |
+| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `freeze_blocks_sendfile`, `late_exit_blocks_rewritten_file`, `kills_exhaust_small_converted_volume`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Tried, and failed or undone** | `replaced_name_link_gives_enoent`, `commands_change_frozen_volume`, `old_release_appends_shared_noappend_write` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
-## Bugs without a scenario
+## Bugs by area
 
-A fix was **not reached** for any of these, nor for the [stalls](#stalls) and the faults of [older kernels](#platforms-and-measurements).
+Some of these have a scenario. A fix was **not reached** for any, nor for the [stalls](#stalls) and the faults of [older kernels](#platforms-and-measurements).
 
 ### Lost or misplaced data
 
-- With `durability=close`, a lost file of size 0 gives no error to a program that does not read it, such as `tar`. No command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested.
+- With `durability=close`, no command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested. An overwrite
+  [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
   [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
-- On the node that lost its stores, the [rename of a directory](bugs/directory_rename_publishes_loss.md) publishes a file that the kernel has forgotten.
-  A process that exits without checking `close` learns nothing of a loss.
+- The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node has recorded them, and through older hard links.
+  A process that exits without checking `close` [can learn nothing](bugs/munmap_with_descriptor_loses_stores.md) of a loss on format 1, for a locked file, or beside another local `O_RDWR` descriptor.
 - The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
 - Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
-- A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_unlock_loses_commit.md) of a dead writer's commit.
+- A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_read_only_reader_misses_commit.md) of a dead writer's commit, and gets an error.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
 
 ### Damage and repair
 
-- A lost write of an inode or a bucket is noticed only while a lock value has its version, and not by a range read. These go unnoticed too: one of a record of pending names,
-  those of a slot header and its table together, and those of a bitmap, its header and that copy together. The test of single sectors injects neither stale nor unreadable ones.
-- `fsck` calls a volume clean after the lost write of a rename within one directory.
+- A sector that reads back correctly and reverts later is served without an error, and `fsck` misses such a reverted rename within one directory.
 - A converted group whose last record is in use has no copy of its header.
-- `replace_sector()` bypasses the log, so its late copy can empty the system files or disable a group until a repair. An offline rebuild erases the damage list.
+- An offline rebuild erases the damage list.
+- Record 0 has no copy. If it is zeroed on a volume without snapshots, no quota is enforced until `fsck --repair`.
+- An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file that keeps changing, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
+  A quota whose top directory has lost its name and its inode cannot be deleted. `snapshot diff` once omitted a file that `fsck --repair` had partly zeroed.
 - The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
-- Two damaged sectors in the data of a crashed node's last entries [look torn](self-checking-log.md#data) unless an `fsync` followed. That of a directory covers only the bucket blocks of its own node. Replay drops those entries, and only logs their inodes.
 - In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
 - In format 2 that remains for a sector that leads to pending names and is damaged between the replay and the adoption. A table sector without a copy in the log leaks
   its space until a repair.
-- An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, at the next checkpoint of a node that had changed something since the image.
+- An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, after up to 1 s, by a node that has changed something since the image.
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
 - In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair. That one turns a damaged extent node into zeros, and names the file.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
-- Only a scrub lists a file with an unreadable sector. The test with one damaged sector injects no such sector, so one outside the files may need an outage.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) if its view is empty, or has a pending recovery or another release. It can then block the original.
 
@@ -62,7 +64,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
   reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
   So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
-- A new daemon does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
+- The successor of a daemon of 1.3.0 does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
@@ -77,7 +79,7 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run). That history has not been repeated on 1.3.0.
   [Lighter runs](separate-machines.md#1000-nodes-on-32-cores) gave 5.5 s at 2,000 files/s and 13.9 s at 5,000, against a target of 10 s. The p99 without a kill is 246 ms, against 25 ms.
 - Among [1,000 nodes](separate-machines.md#a-collapse-without-a-fault), a saturated link of the coordinator or of the disk evicts healthy nodes. Overlapping live upgrades on saturated CPUs evicted 22 of 950, which was not traced.
-- A live upgrade [gives up](separate-machines.md#rolling-upgrade-of-64-nodes) on a node that always has a request older than 1.2 s. Two rolling upgrades from 1.2.1 on 32 overloaded machines therefore never reached the finalize.
+- A live upgrade from 1.3.0 or earlier [gives up](separate-machines.md#rolling-upgrade-of-64-nodes) on a node that always has a request older than 1.2 s. Two rolling upgrades from 1.2.1 on 32 overloaded machines therefore never reached the finalize.
 - After a pause of its whole machine, a fenced node can answer from its caches for up to 1 s. `san-test.sh multipath` got one old size on Linux 6.1,
   50 ms after a pause of 9 s. The cause is inferred ([late callers](late-callers.md#what-the-kernel-forces)).
 - `san-test.sh iscsi` failed once on Debian's kernel on a busy host: a second mount of the device timed out instead of being refused. Not traced.
@@ -89,24 +91,22 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
   Overwrites failed after three or four kills.
 - Simulator seed 1199 once stalled for 30.2 s on a nearly full volume across two failures, and then gave `ENOSPC`. Not traced.
-- A replay waits for every member, and for up to an hour if the spare space is exhausted. The logs of failed nodes that name some 9,000 scattered sectors suffice, or 3 MiB of sectors on a small, converted volume.
+- A replay waits for every member, and for up to an hour if the spare space is exhausted. Each mount in a failed node's slot takes 32 to 64 KiB of it, so 20 to 50 failures suffice on a small, converted volume.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
-  100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth and the
-  replacement of a damaged unused record make; late writes to both copies of a view, a superblock or a live log entry; and a repeated heartbeat that hides a renewal in the second before a fencing.
+  100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth
+  makes; a reused log on format 1; late writes to both copies of a view, a superblock or a live log entry; and a repeated heartbeat that hides a renewal in the second before a fencing.
 - A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused. On iSCSI, no node joins beyond about 800 registrations.
-- Calls wait instead of failing if most of the sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
-  during an outage of the whole disk if half of those members are also unreachable.
+- Calls wait instead of failing if all sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
+  during an outage of the whole disk if half of those members are also unreachable, or one after 30 s.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is uninspectable, or uses io_uring or priority inheritance.
 - An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
-- A command prints a raw JSON error if its daemon exits before it responds.
 - A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
 - SQLite once reported `file is not a database` on a resumed, evicted node with the former `writeback`. Not traced.
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
-- A command prints a raw JSON error if its daemon dies before the reply.
-- The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade.
+- The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade under a supervisor of 1.2.1.
 - With 35% of the CPUs taken by the host, the main job of 1.2.1 fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)).
 - A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
@@ -138,13 +138,13 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 - A thread that is preempted between finding a dentry and sending its LOOKUP, for the whole local move of that directory, still detaches
   the mounts below it. A directory that is renamed to a path that a local mount covers, or whose move a crash of the daemon interrupts, keeps its old path
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
-- A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [1 s, or 25 s](bugs/remote_rename_breaks_getcwd.md) if it waits for the cluster,
+- A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [25 s, or 1 s](bugs/locked_parent_detaches_mount.md) beside a local change of directories,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
-- If the daemon cannot open the parent, as after `umount -l`, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
+- If a daemon without root cannot open the parent, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
 - Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
   The kernel forces that while the rename waits for its locks. The lookup could wait for one whose request has arrived, but does not.
+- A lookup of overlayfs or nfsd under a directory's lock can [wait 11 s](bugs/absent_name_blocks_directory.md) for cached absent names. From reading.
 - `directory_rename_estale` got one `ESTALE` on saturated CPUs, and none in 132,000 further renames. Not traced.
-- Reading `system.rollfs.seal` below `.snapshots` gives `EROFS`.
 - One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
 
 ### Sizes and times
@@ -166,29 +166,27 @@ A fix was **not reached** for any of these, nor for the [stalls](#stalls) and th
 
 ### Space
 
-- The [independent check](verification-1.3.md#runs) on 64 nodes reported a false `EDQUOT` for two creates, without a fault. Not traced, and not repeated.
-
+- The [independent check](verification-1.3.md#runs) on 64 nodes reported a false `EDQUOT` for two creates, without a fault. [Removed files](bugs/unlink_then_create_gives_edquot.md) were the probable cause, and still can be if a kernel is slow to forget one.
 - On disk format 1, [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
-- Under a [snapshot](snapshot-retention.md) on a full volume, stores to mapped pages beyond the reserve are lost with an error. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
+- Under a [snapshot](snapshot-retention.md) on a full volume, a store to a page that was written back during its creation relies on the reserve. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
   meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
 - The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and makes `snapshot diff` compare all files; an offline repair frees that space. One node at a time frees that space, at about 5,000 files/s.
 - On a nearly full volume with snapshots and overlapping faults, a call can wait for 31 to 38 s before its `ENOSPC`, which breaks P5: 2 of the first 1,356 seeds of
-  `SnapshotSimulationTest`, such as 932. It is not traced. Damage to record 0 loses all snapshots.
+  `SnapshotSimulationTest`, such as 932. [One cause](bugs/removal_under_snapshot_stalls_node.md) of such waits is fixed, and those seeds have not run again.
 - Also without snapshots, an append to a full volume can wait over 30 s for its `ENOSPC` across two successive failures. A new volume that has grown from 256 MiB can give `ENOSPC` to `unlink`.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
-- [Quota](quotas.md) limits have two copies, but damage to record 0, which points to both, removes them, with an error in the log. `quota check --repair` cannot correct an account that keeps changing.
+- [Quotas](quotas.md): `quota check --repair` cannot correct an account that keeps changing.
   A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
-  `RENAME_EXCHANGE` between two projects needs room for each file before it frees the other.
 
 ### Reports whose scripts are lost
 
 Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
 
-- Losses: the child of a process that lost its range lock overwrites the new holder's data. A store into another process's shared mapping, or a slow uninspectable read into one, is lost.
-- Wrong answers: an append that failed on an aborted mount takes effect. `sendfile` gives zeros after a shrink and an append.
+- Losses: the child of a process that lost its range lock overwrites the new holder's data. A slow uninspectable read into a shared mapping is lost.
+- Wrong answers: `sendfile` gives zeros after a shrink and an append.
 - Commands: wrong advice to run `rollback --to 1.2`, and a reservation that `disk check` leaves on a copy.
 
 ## Missed targets
@@ -277,7 +275,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 - **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode, which fails
   3 of 720 further runs of the repair and diff tests. Its general message about that also appears for a new `lost+found`.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
-- **A freeze of stores to shared mappings**, and of the reclaim of orphans. Both continue, so a copy needs one instant also under a freeze.
+- **A freeze of the reclaim of orphans**, and of seals. Both continue.
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
 - **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
@@ -309,12 +307,12 @@ These were misses or losses then, and have not been measured again. Each link ha
 
 ### Gaps in the tests
 
-- 22 of the 25 known issues have no expected failure. `extension_fails_page_read` and `stall_across_disk_pause_and_kill` usually miss their bugs, and count as skipped.
+- The known issues with "None" as their scenario have no expected failure, nor have most narrow races on this page. `extension_fails_page_read` and `stall_across_disk_pause_and_kill` usually miss their bugs, and count as skipped.
 - A backup from `snapshot diff` was compared with 200,000 files, not 4 million. No test has a diff of over 262,144 records, the repair of a full volume with snapshots,
   or an entry `.snapshots` from format 1.
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
   reads, and no extended attributes.
-- Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced.
+- Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced, or [repeated](ci-stability.md).
 - With the code of `writeback`, two cases lost their tests: the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce, and a crash with an uncommitted extended attribute.
 - No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
 - These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,

@@ -1,0 +1,22 @@
+# Unsteady tests
+
+Five tests of 1.3.0 had failed rarely. We ran them on that release beside builds and other clusters, at a load average of about 140 on 32 cores.
+
+| Test | Failures |
+|---|---|
+| `DaemonAffinityTest` | 0 of 60 |
+| `FileHandleTest.*WhileAnotherNodeMovesIt` | 0 of 100 |
+| `directory_rename_estale`, `parent_chown_breaks_getcwd`, `ring_read_into_unwatched_pages` | 0 of 20 each |
+
+So their causes are not confirmed. [A move now waits longer](bugs/locked_parent_detaches_mount.md) for a locked parent, which may cover the old path of `getcwd`.
+
+Three tests became unsteady through new fixes, and each showed a bug of the product:
+
+| Test | Cause |
+|---|---|
+| `CopiedWriteBackTest.DropOfDirtyPagesFailsMsyncOnlyAfterADirectRead`, 290 of 600 runs | An `fsync` that reported a loss no longer waited for the running scans |
+| `uninspectable_group_member_refused` | The new check of `truncate` refused a permitted caller with unknown credentials |
+| `punch_marks_read_only_mapping_lost` | [A scan of `/proc` timed out](bugs/punch_marks_read_only_mapping_lost.md) |
+
+On a fresh machine, the packages of the tests could upgrade the system's headers after the build. They are now installed
+first, and a changed package removes the precompiled headers.

@@ -1,0 +1,22 @@
+# The cost of the fixes in 1.3.1
+
+Release 1.3.0 and commit `745ac3b5` alternated three times on one otherwise idle virtual machine with 32 cores, each from `make build`.
+The optimization profiles are still those of 1.3.0.
+
+```sh
+scripts/measure-farm.sh ROLLFS OUTPUT --rate 5000 --warm-up 10s --duration 30s
+dd if=/dev/zero of=MOUNTPOINT/file bs=4k count=3000    # on a local cluster of 2 nodes
+```
+
+| Measure, in the order of the runs | 1.3.0 | `745ac3b5` |
+|---|---|---|
+| Scratch p99 at 5,000 files/s on 64 nodes, ms | 14.6, 35.8, 16.0 | 54.3, 10.8, 10.6 |
+| Append p99, ms | 14.0, 28.2, 13.1 | 51.2, 13.4, 13.6 |
+| Frame p50, ms | 283, 178, 162 | 344, 324, 270 |
+| Writes of 4 KiB per second, one thread | 1,465, 1,449, 1,399 | 774, 770, 764 |
+
+Every run held the rate without an error. Each version missed the p99 of 25 ms once, in the run in which its CPUs waited
+longest for the host (30 s, against 2 to 16 s). An earlier series with `17daa56b` gave 13.6, 16.0 and 9.2 ms for 1.3.0, against 10.5, 10.2 and 11.0 ms.
+
+Small writes pay for the [order of data and log entry](bugs/two_damaged_sectors_undo_write.md), which adds a round trip. That cause is
+counted, not measured by itself. The capacity has not been measured.
