@@ -10,6 +10,8 @@ Five tests of 1.3.0 had failed rarely. We ran them on that release beside builds
 
 So their causes are not confirmed. [A move now waits longer](bugs/locked_parent_detaches_mount.md) for a locked parent, which may cover the old path of `getcwd`.
 
+`contended_renames` asserted the absence of [an open bug](bugs/exchange_in_one_parent_gives_estale.md).
+
 Three tests became unsteady through new fixes, and each showed a bug of the product:
 
 | Test | Cause |

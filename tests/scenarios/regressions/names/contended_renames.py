@@ -2,7 +2,8 @@
 
 Two workers on each node move one file or directory back and forth, or exchange two. The successes
 must explain the final state, and no call may fail with ESTALE, except in an exchange of
-directories between parents (docs/limits.md). The daemons must read /proc/PID/stack.
+directories, for which known_issues/names has the strict tests. The daemons must read
+/proc/PID/stack.
 """
 
 import ctypes
@@ -17,7 +18,8 @@ from collections import Counter
 from fault_cluster import Cluster, exit_with_verdict, get_time
 
 NODE_COUNT, WORKER_COUNT, DURATION = 3, 6, 3
-MAX_ESTALE_SHARE = 0.2
+MAX_ESTALE_SHARE = 0.2  # Between two parents.
+MAX_ESTALE_COUNT = 2  # Within one parent.
 AT_FDCWD, RENAME_NOREPLACE, RENAME_EXCHANGE = -100, 1, 2
 
 
@@ -36,8 +38,15 @@ def repeat_renames(paths: list[str], flags: int) -> tuple[Counter, float]:
     return counts, max_duration
 
 
-def check_case(cluster: Cluster, kind: str, target_parent: str, flags: int) -> bool:
-    case = f"{kind}-{target_parent}-{flags}"
+def check_case(
+    cluster: Cluster,
+    kind: str,
+    target_parent: str,
+    flags: int,
+    prefix: str = "",
+    max_estale_count: int = MAX_ESTALE_COUNT,
+) -> bool:
+    case = f"{prefix}{kind}-{target_parent}-{flags}"
     names = [f"{case}/same/left", f"{case}/{target_parent}/right"]
     paths = [
         [cluster.get_path(index % NODE_COUNT, name) for name in names]
@@ -56,8 +65,8 @@ def check_case(cluster: Cluster, kind: str, target_parent: str, flags: int) -> b
     has_moved = os.path.exists(paths[0][1]) and os.stat(paths[0][1]).st_ino == inode_number
     balance = counts["forward"] - counts["backward"]
     if flags == RENAME_EXCHANGE:
-        may_give_estale = (kind, target_parent) == ("directory", "other")
-        if may_give_estale and counts["ESTALE"] <= MAX_ESTALE_SHARE * counts.total():
+        limit = MAX_ESTALE_SHARE * counts.total() if target_parent == "other" else max_estale_count
+        if kind == "directory" and counts["ESTALE"] <= limit:
             del counts["ESTALE"]
         is_correct = balance % 2 == has_moved and counts.keys() <= {"forward", "backward"}
     else:
