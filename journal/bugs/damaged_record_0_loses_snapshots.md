@@ -10,7 +10,7 @@
 searches. It does not search for the table after release 1.3.0 has replaced the record, since that release has then overwritten the snapshots.
 
 A copy of record 0 would avoid the outage, but release 1.3.0 would not update it, and a stale snapshot table is worse than none. It needs a new format.
-Without snapshots, a zeroed record 0 looks like that of a new volume, so a node replaces it without a report, and enforces no limit. The repair therefore
+Without snapshots, a zeroed record 0 looks like that of a new volume, unless [the superblock says otherwise](erased_record_0_is_not_reported.md). The repair therefore
 also searches for the limits if there are none and blocks have leaked (`erased_record_0_loses_limits.py`).
 
 **Cost.** That repair reads all blocks that only snapshots have.

@@ -6,6 +6,13 @@
 
 **Cause:** The repair drops the node's extents, which leaves holes. Only its report names the file.
 
-**Fix:** None yet.
+It also left the data version unchanged, so `snapshot diff` omitted the file.
 
-**Test:** `tests/scenarios/known_issues/records/repair_zeroes_data_of_damaged_extent_node.py`, an expected failure.
+**Fix:** The repair gives the file the loss mark of deferred writes, at the first key of the damaged node, and raises its data version. Reads from there on fail until a truncation or `sync FILE`.
+The layout of format 1 has no field for the offset, so there the flag alone stands for offset 0. Earlier releases ignore that flag in this layout, and drop it with their next change.
+
+Rejected: blocks with wrong checksums in the lost range, which need space for holes of unknown size; and, for format 1, a move to `lost+found`, where the zeros would still pass for data.
+
+**Cost:** The intact data behind the lost range is readable only after `sync FILE`.
+
+**Test:** `tests/scenarios/regressions/damage/repair_zeroes_data_of_damaged_extent_node.py`, in both formats.

@@ -16,7 +16,7 @@ constexpr uint32_t kFlagReclaimDeferred = 8;
 constexpr uint32_t kFlagFormat2 = 1U << 4;  // A DiskInodeExtension follows. The next flags need it.
 constexpr uint32_t kFlagCompactRoot = 1U << 5;
 constexpr uint32_t kFlagSystemFile = 1U << 6;
-constexpr uint32_t kFlagDefersData = 1U << 7;
+constexpr uint32_t kFlagDefersData = 1U << 7;  // Without the extension, from offset 0.
 constexpr uint32_t kFlagSealed = 1U << 10;
 constexpr uint32_t kFlagSealsOnClose = 1U << 11;
 constexpr uint32_t kFlagProjectRoot = 1U << 12;
@@ -96,13 +96,13 @@ uint32_t encode_flags(const InodeFields& fields) {
   uint32_t flags = (fields.has_extents_past_end ? kFlagExtentsPastEnd : 0) |
                    (fields.is_being_freed ? kFlagBeingFreed : 0) |
                    (fields.hole_keeps_blocks ? kFlagHoleKeepsBlocks : 0) |
+                   (fields.first_deferred_offset ? kFlagDefersData : 0) |
                    (static_cast<uint32_t>(fields.data_loss) << kDataLossShift);
   if (fields.reclaim_time) {
     flags |= kFlagReclaimDeferred | (uint32_t{fields.reclaim_time->count()} << kReclaimTimeShift);
   }
   if (fields.has_format_2) {
     flags |= kFlagFormat2 | (fields.is_system_file ? kFlagSystemFile : 0) |
-             (fields.first_deferred_offset ? kFlagDefersData : 0) |
              (fields.has_zeros_past_end ? kFlagZerosPastEnd : 0) |
              (fields.is_sealed ? kFlagSealed : 0) |
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
@@ -261,6 +261,8 @@ Result<InodeRecord> decode_inode(const Metadata& metadata, const Superblock& sup
   }
   if ((encoded.flags & kFlagFormat2) != 0) {
     decode_extension(reader.read<DiskInodeExtension>(), encoded.flags, fields);
+  } else if ((encoded.flags & kFlagDefersData) != 0) {
+    fields.first_deferred_offset = 0;
   }
   if (reader.has_failed() || !has_valid_fields(fields, superblock)) {
     return make_error(

@@ -83,7 +83,8 @@ struct InodeFields {
   bool has_removed_link = false;    // Otherwise `last_parent` certainly has a name of the file.
   // A slot table still has the orphan entry from its creation by O_TMPFILE, also if it has a link.
   bool is_temporary = false;
-  // Regular files only. A node may have acknowledged data from this byte on without a commit.
+  // Regular files only. A node may have acknowledged data from this byte on without a commit, or
+  // a repair has dropped some of it. The layout of format 1 can store the value 0.
   std::optional<uint64_t> first_deferred_offset;
   RecordHistory history;
 

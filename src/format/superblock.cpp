@@ -30,6 +30,7 @@ constexpr uint64_t kKnownIncompatibleFeatures =
     kFeatureAcls | kFeatureUnderRepair | kFeatureUnwrittenExtents | kFeatureEnablingAcls |
     kFeatureSharedBlocks | kFeatureFormat2 | kFeatureConverting | kFeatureUnverifiedData |
     kFeatureSnapshotTable;
+constexpr uint64_t kCompatibleFeatureQuotaLimits = 1;
 
 struct DiskSuperblock {
   Le64 magic;
@@ -274,6 +275,7 @@ Bytes encode_superblock(const Superblock& superblock, uint64_t generation) {
                                (superblock.is_converting ? kFeatureConverting : 0) |
                                (superblock.has_shared_blocks ? kFeatureSharedBlocks : 0) |
                                (superblock.has_unwritten_extents ? kFeatureUnwrittenExtents : 0),
+      .compatible_features = superblock.has_quota_limits ? kCompatibleFeatureQuotaLimits : 0,
       .volume_id = superblock.volume_id,
       .secret = superblock.secret,
       .name_hash_key = superblock.name_hash_key,
@@ -348,6 +350,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes) {
       .is_converting = (encoded.incompatible_features & kFeatureConverting) != 0,
       .has_unverified_data = (encoded.incompatible_features & kFeatureUnverifiedData) != 0,
       .has_snapshot_table = (encoded.incompatible_features & kFeatureSnapshotTable) != 0,
+      .has_quota_limits = (encoded.compatible_features & kCompatibleFeatureQuotaLimits) != 0,
       .device_identity = encoded.device_identity,
       .rotation = {encoded.rotation_version,
                    encoded.has_other_secret != 0 ? std::optional(encoded.other_secret)

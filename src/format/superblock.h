@@ -69,6 +69,8 @@ struct Superblock {
   bool is_converting = false;        // With `has_format_2`: some records may still have format 1.
   bool has_unverified_data = false;  // Likewise: data from before format 2 may have no checksums.
   bool has_snapshot_table = false;   // So an empty one is lost, and the epoch is unknown.
+  // A quota limit has been stored, so an unwritten record 0 is damaged. Earlier releases clear it.
+  bool has_quota_limits = false;
   uint64_t device_identity = 0;  // Of the device on which the volume was last opened; 0 if unknown.
   // Inodes outside the namespace, for the tables of snapshots and quotas. 0 if absent.
   std::array<RecordNumber, kSystemInodeCount> system_inodes{};

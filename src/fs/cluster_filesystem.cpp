@@ -48,6 +48,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 options.allows_deferral,
                 options.durability,
                 std::move(dependencies.enable_unwritten_extents),
+                std::move(dependencies.enable_quota_limits),
                 options.hint_inversion_percent},
         cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
         open_files_(volume_, dependencies.transport, inodes_, references_),

@@ -54,6 +54,7 @@ class ClusterFilesystem : public Filesystem {
     std::function<Task<Result<>>()> enable_unwritten_extents;  // See Volume.
     MutableByteSpan scratch_memory;                            // See ScratchJournal.
     std::function<Task<Result<>>()> enable_snapshot_table;     // See SnapshotService.
+    std::function<Task<Result<>>()> enable_quota_limits;       // See Volume.
   };
 
   static std::unique_ptr<ClusterFilesystem> create_instance(Dependencies dependencies,

@@ -62,6 +62,8 @@ struct Volume {
   DurabilityMode durability = DurabilityMode::kWrite;
   // Precedes the first unwritten extent.
   std::function<Task<Result<>>()> enable_unwritten_extents;
+  // Durably sets Superblock::has_quota_limits. Follows the commit of the limits.
+  std::function<Task<Result<>>()> enable_quota_limits;
   uint32_t hint_inversion_percent = 0;  // See apply_hint().
   std::shared_ptr<const View> view;
   uint64_t incarnation = 0;  // Set with the first view.

@@ -19,7 +19,7 @@ Task<Result<>> read_child(const CheckContext& context, Extent reference, uint16_
   co_return {};
 }
 
-void append_child(TreeContents& tree, Result<ExtentNode> child) {
+void append_child(TreeContents& tree, uint64_t key, Result<ExtentNode> child) {
   if (child && !tree.extents.empty() &&
       tree.extents.back().get_end() > child->extents.front().key) {
     child = make_error(kErrorCorrupt, "two extent nodes of level {} overlap at key {}",
@@ -27,7 +27,10 @@ void append_child(TreeContents& tree, Result<ExtentNode> child) {
   }
   if (child) {
     tree.extents.insert(tree.extents.end(), child->extents.begin(), child->extents.end());
-  } else if (!tree.damage) {
+    return;
+  }
+  tree.first_lost_key = std::min(tree.first_lost_key, key);
+  if (!tree.damage) {
     tree.damage = child.error();
   }
 }
@@ -49,8 +52,8 @@ Task<Result<TreeContents>> read_tree_contents(const CheckContext& context, Exten
       reads.push_back(read_child(context, references[index], level, kind, children[index]));
     }
     CO_TRY(co_await run_all(context.loop, std::move(reads), kMaxConcurrentNodeCount));
-    for (Result<ExtentNode>& child : children) {
-      append_child(tree, std::move(child));
+    for (size_t index = 0; index < references.size(); ++index) {
+      append_child(tree, references[index].key, std::move(children[index]));
     }
   }
   co_return tree;

@@ -10,6 +10,7 @@ struct TreeContents {
   std::vector<Extent> extents;           // Of the intact leaves, in key order.
   std::vector<BlockNumber> node_blocks;  // Including those of damaged nodes.
   std::optional<Error> damage;           // Of the first damaged node.
+  uint64_t first_lost_key = UINT64_MAX;  // The lowest key of a damaged node.
 };
 
 // Skips damaged nodes, and fails only on an I/O error.

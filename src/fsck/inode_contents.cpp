@@ -71,6 +71,25 @@ void match_fields_to_extents(InodeContents& contents) {
   }
 }
 
+// The extents of a damaged node become holes, which must not pass for the data of the file.
+void mark_lost_data(const CheckContext& context, InodeContents& contents, uint64_t first_block,
+                    const Error& damage) {
+  InodeFields& fields = contents.fields;
+  if (!S_ISREG(fields.mode) || first_block >= divide_rounding_up(fields.size, kBlockSize)) {
+    contents.corrections.push_back("lost extents past its end: " + damage.to_string());
+    return;
+  }
+  const uint64_t offset = std::min(context.superblock.has_format_2 ? first_block * kBlockSize : 0,
+                                   fields.first_deferred_offset.value_or(kMaxFirstDeferredOffset));
+  fields.first_deferred_offset = offset;
+  fields.data_loss = DataLoss::kUnreported;
+  fields.write_intent = 0;  // Its mount could withdraw it, and with it the mark.
+  ++fields.data_version;
+  contents.corrections.push_back(
+      fmt::format("lost data, so reads from offset {} fail until it is rewritten: {}", offset,
+                  damage.to_string()));
+}
+
 void record_lost_acl(const CheckContext& context, InodeContents& contents) {
   const uint32_t mode = get_mode_without_acl(contents.fields.mode, context.superblock);
   if (std::exchange(contents.fields.mode, mode) != mode) {
@@ -125,12 +144,11 @@ Task<Result<InodeContents>> salvage_inode_contents(const CheckContext& context, 
   for (const Extent& extent : contents.extents) {
     contents.stored_blocks.push_back({extent.value, extent.length});
   }
-  if (tree.damage) {
-    contents.corrections.push_back("lost data, which now reads as zeros: " +
-                                   tree.damage->to_string());
-  }
   finish_interrupted_operations(contents);
   match_fields_to_extents(contents);
+  if (tree.damage) {
+    mark_lost_data(context, contents, tree.first_lost_key, *tree.damage);
+  }
   if (contents.fields.xattr_block != 0) {
     CO_TRY(co_await salvage_xattrs(context, contents));
   }

@@ -61,13 +61,20 @@ class NamespaceConnector {
     std::vector<RecordNumber> numbers;
     for (GroupIndex group = 0; group < context_.superblock.group_count; ++group) {
       const RecordNumber first = context_.superblock.get_first_unit(group, UnitKind::kRecord);
-      for (const InodeSummary& inode : context_.groups[group].inodes) {
-        if (inode.link_count == 0 || inode.entry_count > 0) {
+      const std::vector<InodeSummary>& inodes = context_.groups[group].inodes;
+      const auto is_unnamed = [](const InodeSummary& inode) {
+        return inode.link_count > 0 && inode.entry_count == 0;
+      };
+      if (std::ranges::none_of(inodes, is_unnamed)) {
+        continue;
+      }
+      const std::optional<Bitmap> bitmap =
+          CO_TRY(co_await read_verified_record_bitmap(context_, group));
+      for (const InodeSummary& inode : inodes) {
+        if (!is_unnamed(inode)) {
           continue;
         }
-        const bool is_allocated =
-            CO_TRY(co_await is_record_allocated(context_, first + inode.index));
-        if (!is_allocated) {
+        if (bitmap && !bitmap->is_set(inode.index)) {
           numbers.push_back(first + inode.index);
         } else if (context_.directories.contains(first + inode.index)) {
           co_return {};  // A live directory is detached, and may name the others.

@@ -1,6 +1,7 @@
 // The passes of a repair, in the order in which they run. Each fails only on an I/O error.
 #pragma once
 
+#include "fsck/bitmap.h"
 #include "fsck/repair_context.h"
 
 namespace rollfs {
@@ -11,9 +12,11 @@ Task<Result<bool>> salvage_logs(RepairContext& context);
 
 // Reads which units the slot tables list as unused, or as those of orphans. Read-only.
 Task<Result<>> read_unused_units(RepairContext& context);
-// False if the header or the bitmap of its group has `record` as free. Damage counts as allocated.
-Task<Result<bool>> is_record_allocated(const RepairContext& context, RecordNumber record);
-// Also false if a slot table lists `record` as unused.
+// Returns nothing if the bitmap is damaged, or contradicts its header and so may have lost a write.
+Task<Result<std::optional<Bitmap>>> read_verified_record_bitmap(const RepairContext& context,
+                                                                GroupIndex group);
+// False if a slot table, or the header or the bitmap of its group, has `record` as free. Damage
+// counts as allocated.
 Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber record);
 
 // Finds the inodes and buckets by their content, whatever the bitmaps say. Read-only.

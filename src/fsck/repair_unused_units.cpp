@@ -70,14 +70,31 @@ Task<Result<>> read_unused_units(RepairContext& context) {
   co_return co_await run_all(context.loop, std::move(tasks), kMaxConcurrentTaskCount);
 }
 
+Task<Result<std::optional<Bitmap>>> read_verified_record_bitmap(const RepairContext& context,
+                                                                GroupIndex group) {
+  const Superblock& superblock = context.superblock;
+  std::optional<GroupHeader> header = context.groups[group].header;
+  if (!header || context.groups[group].header_damage) {
+    co_return std::nullopt;
+  }
+  const BitmapSummary& summary = header->get_summary(UnitKind::kRecord);
+  std::optional<Bitmap> bitmap = CO_TRY(ignore_damage(co_await Bitmap::read(
+      context.reader, superblock, group, UnitKind::kRecord, summary.initialized_sector_count)));
+  if (!bitmap || header == kUnopenedGroupHeader) {
+    co_return bitmap;
+  }
+  const uint64_t used_count = bitmap->count_set_bits(0, superblock.records_per_group);
+  const bool is_consistent =
+      used_count + summary.free_count == superblock.records_per_group &&
+      (!header->has_format_2() ||
+       summary.sums == compute_bitmap_sums(bitmap->get_bytes(), UnitKind::kRecord, superblock));
+  co_return is_consistent ? std::move(bitmap) : std::nullopt;
+}
+
 Task<Result<bool>> is_record_in_use(const RepairContext& context, RecordNumber record) {
   if (context.slots.free_records.contains(record)) {
     co_return false;
   }
-  co_return co_await is_record_allocated(context, record);
-}
-
-Task<Result<bool>> is_record_allocated(const RepairContext& context, RecordNumber record) {
   const Superblock& superblock = context.superblock;
   const GroupIndex group = superblock.get_group_of(UnitKind::kRecord, record);
   const uint64_t index = record % superblock.records_per_group;

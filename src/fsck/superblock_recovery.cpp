@@ -15,6 +15,7 @@ bool differ_only_in_mutable_fields(const Superblock& primary, Superblock backup)
   backup.is_converting = primary.is_converting;
   backup.has_unverified_data = primary.has_unverified_data;
   backup.has_snapshot_table = primary.has_snapshot_table;
+  backup.has_quota_limits = primary.has_quota_limits;
   backup.device_identity = primary.device_identity;
   backup.system_inodes = primary.system_inodes;
   backup.secret = primary.secret;

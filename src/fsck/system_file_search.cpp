@@ -210,7 +210,8 @@ Task<Result<>> recover_system_record(RepairContext& context) {
           return has_quota_limits(bytes, context.superblock);
         })) {
       context.add_action("restored the quota limits, which record 0 had lost");
-    } else if (!is_unwritten && is_lost(SystemFile::kQuotaLimits)) {
+    } else if ((!is_unwritten || context.superblock.has_quota_limits) &&
+               is_lost(SystemFile::kQuotaLimits)) {
       context.add_action("any quota limits are lost; set them again with `rollfs quota set`");
     }
   }

@@ -197,7 +197,9 @@ void Incarnation::create_upper_layers() {
            [this] {
              return disk_features_->change_superblock(
                  [](Superblock& superblock) { superblock.has_snapshot_table = true; });
-           }},
+           },
+       .enable_quota_limits =
+           [this] { return is_snapshot() ? Result<>() : disk_features_->enable_quota_limits(); }},
       dependencies_.options.mount.filesystem);
   rotation_.emplace(SecretRotation::Dependencies{dependencies_.environment,
                                                  dependencies_.superblock, *messenger_,

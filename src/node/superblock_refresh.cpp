@@ -43,6 +43,7 @@ Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   superblock.device_identity = stored.device_identity;
   superblock.system_inodes = stored.system_inodes;
   superblock.has_snapshot_table |= stored.has_snapshot_table;
+  superblock.has_quota_limits = stored.has_quota_limits;
   superblock.has_acls |= stored.has_acls;
   superblock.is_enabling_acls =
       (superblock.is_enabling_acls || stored.is_enabling_acls) && !superblock.has_acls;

@@ -177,6 +177,17 @@ TEST_F(RepairTest, NamesFilesWhoseBlocksAreMarkedFree) {
                                             HasSubstr("/other (inode"), HasSubstr("rebuilt")));
 }
 
+TEST_F(RepairTest, KeepsFileWhoseBucketAndBitmapHaveLostAWrite) {
+  const uint64_t offset = superblock_.get_bitmap_offset(
+      superblock_.get_group_of(UnitKind::kRecord, file_), UnitKind::kRecord, 0);
+  Metadata bitmap = editor_.read_metadata(offset, superblock_.sector_size);
+  flip_bit(bitmap.payload, file_ % superblock_.records_per_group);
+  editor_.write_metadata(offset, superblock_.sector_size, bitmap);
+  editor_.edit_entries(child_, [](std::vector<BucketEntry>& entries) { entries.clear(); });
+  repair_and_mount();
+  EXPECT_EQ(require_value(node_.read_file(fmt::format("/lost+found/#{}", file_))), "file");
+}
+
 TEST_F(RepairTest, TakesOnlyMissingNamesFromUnindexedBucket) {
   const auto copy_bucket = [&](RecordNumber directory, RecordNumber target) {
     const RecordNumber source = editor_.read_index(directory).root.extents[0].value;

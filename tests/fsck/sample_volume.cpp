@@ -268,7 +268,11 @@ Result<> SampleVolume::verify_usable(bool may_have_overwritten_data) {
         (may_have_overwritten_data ||
          damage_.misleading_inodes.contains(
              TRY(cluster_.get_node(1).get_attributes(path)).id.number));
-    if (!file && !has_detected_wrong_data) {
+    const bool has_marked_loss =
+        !file && file.error().message.find("may have lost the data") != std::string::npos &&
+        (may_have_overwritten_data ||
+         damage_.inodes.contains(TRY(cluster_.get_node(1).get_attributes(path)).id.number));
+    if (!file && !has_detected_wrong_data && !has_marked_loss) {
       return add_context(file.error(), path);
     }
   }

@@ -132,8 +132,8 @@ LockValue encode_inode_value(const Metadata& content, const Superblock& superblo
 LockValue encode_short_inode_value(const InodeRecord& record, uint64_t version) {
   WireInodeValue wire = pack_record(record, version);
   const InodeValue decoded = unpack_value(wire);
-  if (S_ISDIR(record.fields.mode) || decoded.version != version ||
-      decoded.record.fields != select_stat_fields(record.fields)) {
+  if (S_ISDIR(record.fields.mode) || record.fields.first_deferred_offset ||
+      decoded.version != version || decoded.record.fields != select_stat_fields(record.fields)) {
     return {};
   }
   wire.is_complete = decoded.record == record ? 1 : 0;

@@ -6,6 +6,7 @@
 #include "fs/request_waits.h"
 #include "fs/space/slot_repair.h"
 #include "runtime/cancellation.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -331,6 +332,10 @@ Task<Result<>> QuotaManager::lock_and_load_limits() {
   assignment_ = std::move(stored.assignment);
   has_limits_ = true;
   limits_guard_ = release_if_contended(std::move(guard));
+  // Release 1.3.0 stores limits without the flag. After a failure, the next load tries again.
+  if (!ledger_.get_limits().empty() && !volume_.superblock.has_quota_limits) {
+    tasks_.spawn(then(volume_.enable_quota_limits(), [](const Result<>&) { return Task<>(); }));
+  }
   co_return {};
 }
 
@@ -366,6 +371,7 @@ Task<Result<>> QuotaManager::change_limit(QuotaKey key, LimitsChange change_limi
   }
   CO_TRY(co_await load_limits());
   if (ledger_.get_limits().contains(key)) {
+    CO_TRY(co_await volume_.enable_quota_limits());
     CO_TRY(co_await merge_accounts({key}));  // Adds the account, even if no record is free.
   }
   co_return is_merged ? Result<>() : co_await collect_usage();

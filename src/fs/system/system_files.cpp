@@ -34,11 +34,13 @@ Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
   stored.record = record && (*sector)->get_content().type != MetadataType::kUnwritten
                       ? *record
                       : make_replacement_record(volume_, /*is_damaged=*/!record);
-  // The loss of the snapshot table prevents mounts, so it stays listed. A node reads the other
-  // files before it can store a report.
+  const auto is_lost = [&](SystemFile name) {
+    return stored.record.at(static_cast<size_t>(name)) == kLostPointer;
+  };
+  // A loss stays listed until its file is restored. A node reads the other files before it can
+  // store a report.
   if (file == SystemFile::kDamageList &&
-      (!record ||
-       stored.record.at(static_cast<size_t>(SystemFile::kSnapshotTable)) == kLostPointer)) {
+      (!record || is_lost(SystemFile::kSnapshotTable) || is_lost(SystemFile::kQuotaLimits))) {
     report_lost_pointers(volume_);
   }
   if (record) {

@@ -4,13 +4,14 @@
 
 namespace rollfs {
 
-// A volume with a snapshot table has written the record, so an unwritten one is damaged too.
+// A volume with a snapshot table or quota limits has written the record, so an unwritten one is
+// damaged too.
 SystemRecord make_replacement_record(const Volume& volume, bool is_damaged) {
   // Only the node that has created the first snapshot knows the new superblock at once.
   const bool has_snapshot_table =
       volume.superblock.has_snapshot_table || volume.snapshots.current_epoch > 0;
   SystemRecord record;
-  if (is_damaged || has_snapshot_table) {
+  if (is_damaged || has_snapshot_table || volume.superblock.has_quota_limits) {
     record.at(static_cast<size_t>(SystemFile::kQuotaLimits)) = kLostPointer;
   }
   if (has_snapshot_table) {

@@ -48,6 +48,15 @@ Task<Result<>> DiskFeatures::enable_unwritten_extents() {
   co_return {};
 }
 
+Task<Result<>> DiskFeatures::enable_quota_limits() {
+  CO_TRY(co_await refresh_flags());
+  if (superblock_.has_quota_limits) {
+    co_return {};
+  }
+  co_return co_await change_superblock(
+      [](Superblock& superblock) { superblock.has_quota_limits = true; });
+}
+
 Task<Result<>> DiskFeatures::advance_acls(AclStage stage) {
   if (superblock_.has_acls) {
     co_return {};

@@ -19,6 +19,7 @@ class DiskFeatures {
 
   // Returns once the flag is durable.
   Task<Result<>> enable_unwritten_extents();
+  Task<Result<>> enable_quota_limits();
   // Does nothing if the volume has reached `stage`. Fails with EAGAIN while a node blocks it.
   Task<Result<>> advance_acls(AclStage stage);
   // Keeps all nodes from reaching AclStage::kEnabled while the guard exists. Refreshes the flags.

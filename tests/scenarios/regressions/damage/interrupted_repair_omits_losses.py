@@ -1,11 +1,12 @@
-"""`fsck --repair` names a file before it zeroes a part of it.
+"""`fsck --repair` names a file before it drops a part of it.
 
 The repair prints its `repair:` lines only when it ends. If it is interrupted after it has rewritten
 an inode with a damaged extent node, the second run finds the file intact. The operator restores the
-files that the output names (docs/operations.md), so this one keeps zeros instead of its data.
+files that the output names (docs/operations.md), so this one stays without its data.
 --control lets the first repair finish.
 """
 
+import contextlib
 import os
 import signal
 import struct
@@ -88,11 +89,13 @@ def run_scenario() -> int:
             server.terminate()
             server.wait()
         run_rollfs("cluster", "up", cluster.directory, "--nodes", 1)
-        lost_byte_count = expected.count(b"d") - read_file(path).count(b"d")
+        lost_byte_count = expected.count(b"d")
+        with contextlib.suppress(OSError):
+            lost_byte_count -= read_file(path).count(b"d")
 
     is_reported = "cache.vdb" in output
     print(
-        f"expected 0 bytes replaced by zeros or output that names the file, "
+        f"expected 0 lost bytes or output that names the file, "
         f"actual {lost_byte_count} bytes, is_reported={is_reported}"
     )
     return 0 if lost_byte_count == 0 or is_reported else 1
