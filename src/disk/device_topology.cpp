@@ -209,7 +209,8 @@ std::unique_ptr<ReservationPort> create_device_port(dev_t device_number) {
           paths.push_back({path.name, create_path_port(path), path.is_failed});
         }
         return paths;
-      });
+      },
+      is_lio_device(directory));
 }
 
 }  // namespace rollfs

@@ -25,6 +25,7 @@ struct DeviceParts {
   uint64_t identity = 0;
   std::shared_ptr<ReservationPort> port;
   std::unique_ptr<BlockingWorker> worker;
+  std::unique_ptr<BlockingWorker> discard_worker;  // No reservation query waits for a discard.
   std::unique_ptr<DirectIo> io;
 };
 
@@ -53,8 +54,9 @@ class KernelDevice final : public BlockDevice {
   Task<Result<>> write(uint64_t offset, BufferList data, Durability /*durability*/) override {
     const size_t size = get_total_size(data);
     CO_TRY(check_range(offset, size, kMaxTransferSize));
-    co_return co_await modify_device("write", offset, size,
-                                     [&] { return parts_.io->write(claim_, offset, data); });
+    co_return co_await modify_device("write", offset, size, [&] {
+      return gate_.run_write([&] { return parts_.io->write(claim_, offset, data); });
+    });
   }
 
   bool may_have_repeated_write(TimePoint issue_time) override {
@@ -62,17 +64,20 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<Result<>> flush() override {
-    CO_TRY(co_await modify_device("flush", 0, 0, [&] { return parts_.io->flush(claim_); }));
+    CO_TRY(co_await modify_device(
+        "flush", 0, 0, [&] { return gate_.run_write([&] { return parts_.io->flush(claim_); }); }));
     co_return co_await check_write_access();
   }
 
   Task<Result<>> discard(uint64_t offset, uint64_t size) override {
     CO_TRY(check_range(offset, size, UINT64_MAX));
-    CO_TRY(co_await modify_device("discard", offset, size, [&] {
-      return parts_.worker->run_function<Result<>>([claim = claim_, offset, size] {
+    const auto start_discard = [&] {
+      return parts_.discard_worker->run_function<Result<>>([claim = claim_, offset, size] {
         return discard_device_range(claim->get(), offset, size);
       });
-    }));
+    };
+    CO_TRY(co_await modify_device("discard", offset, size,
+                                  [&] { return gate_.run_slow_write(start_discard); }));
     co_return co_await check_write_access();
   }
 
@@ -134,6 +139,7 @@ class KernelDevice final : public BlockDevice {
     co_await gate_.wait_until_open();
     co_await parts_.io->drain_cancelled_commands();
     co_await parts_.worker->wait_until_idle();
+    co_await parts_.discard_worker->wait_until_idle();
   }
 
   void save_initiator(SnapshotWriter& writer) const override {
@@ -194,8 +200,8 @@ class KernelDevice final : public BlockDevice {
     return gate_.run_read(parts_.io->read(parts_.read_descriptor, offset, size));
   }
 
-  Task<Result<>> write_once(RegistrationGate::Operation start_write) {
-    Result<> result = co_await gate_.run_write(std::move(start_write));
+  Task<Result<>> write_once(Task<Result<>> gated_write) {
+    Result<> result = co_await gated_write;
     if (!result) {
       repetitions_.record_failure(loop_.get_time());
     }
@@ -235,18 +241,19 @@ class KernelDevice final : public BlockDevice {
   }
 
   Task<Result<>> modify_device(std::string_view operation, uint64_t offset, uint64_t size,
-                               RegistrationGate::Operation start_write) {
+                               RegistrationGate::Operation start_gated_write) {
     if (!claim_) {
       CO_TRY(co_await lock_host());
     }
     const Result<> result = co_await retry_command(
-        loop_, [&] { return run_attempt(write_once(start_write), offset); },
+        loop_, [&] { return run_attempt(write_once(start_gated_write()), offset); },
         CommandRetry::kWriteDuration);
     co_return result ? result : describe_failure(result.error(), operation, offset, size);
   }
 
   Task<Result<>> call_after_drain(KeyCommand command) {
     co_await parts_.io->drain_cancelled_commands();
+    co_await parts_.discard_worker->wait_until_idle();
     co_return co_await call_with_key(std::move(command));
   }
 
@@ -326,6 +333,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> open_kernel_device(Reactor& reactor, 
                                                               KernelDeviceOptions options) {
   DeviceParts parts;
   parts.worker = CO_TRY(BlockingWorker::create(reactor));
+  parts.discard_worker = CO_TRY(BlockingWorker::create(reactor));
   FileDescriptor descriptor = CO_TRY(co_await parts.worker->run_function<Result<FileDescriptor>>(
       [path] { return open_device_for_reading(path); }));
   parts.device_number = CO_TRY(get_device_number(descriptor.get()));

@@ -77,7 +77,8 @@ Result<> extend_registration(const PathList& witnesses, const PathList& new_path
 
 class MultipathPort final : public ReservationPort {
  public:
-  explicit MultipathPort(PathLister list_paths) : list_paths_(std::move(list_paths)) {}
+  MultipathPort(PathLister list_paths, bool is_lio)
+      : list_paths_(std::move(list_paths)), is_lio_(is_lio) {}
 
   Result<ReservationCapabilities> read_capabilities() override {
     return call_any_path(&ReservationPort::read_capabilities);
@@ -138,14 +139,21 @@ class MultipathPort final : public ReservationPort {
     has_preempted_ = true;
     const std::vector<ReservationPath> paths = TRY(list_paths_());
     if (const auto path = std::ranges::find(paths, timed_out_name_, &ReservationPath::name);
-        path != paths.end()) {
+        is_lio_ && path != paths.end()) {
       Result<> result = path->port->preempt_and_abort(key, victim);
-      if (result || result.error().code == kErrorFenced) {
-        timed_out_name_.clear();
+      if (!result && result.error().code != kErrorFenced) {
+        return result;
       }
-      return result;
+      timed_out_name_.clear();
+      if (result) {
+        return result;
+      }
     }
-    return call_any_path(&ReservationPort::preempt_and_abort, key, victim);
+    Result<> result = call_any_path(&ReservationPort::preempt_and_abort, key, victim);
+    if (result) {
+      timed_out_name_.clear();
+    }
+    return result;
   }
 
   Result<> preempt(ReservationKey key, ReservationKey victim) override {
@@ -175,9 +183,9 @@ class MultipathPort final : public ReservationPort {
     return paths;
   }
 
-  // Returns false if `result` shows that `path` is unreachable.
+  // Returns false if `result` shows that `path` is unreachable or does not answer.
   bool record_reachability(const ReservationPath& path, const auto& result) {
-    if (!result && result.error().code == kErrorUnreachable) {
+    if (!result && (result.error().code == kErrorUnreachable || result.error().code == ETIMEDOUT)) {
       unreachable_names_.insert(path.name);
       return false;
     }
@@ -246,6 +254,7 @@ class MultipathPort final : public ReservationPort {
   }
 
   PathLister list_paths_;
+  bool is_lio_;
   std::set<std::string> unreachable_names_;
   std::string timed_out_name_;  // The path of a preemption that may still be running.
   bool has_preempted_ = false;  // Since the last confirm_registration().
@@ -253,8 +262,8 @@ class MultipathPort final : public ReservationPort {
 
 }  // namespace
 
-std::unique_ptr<ReservationPort> create_multipath_port(PathLister list_paths) {
-  return std::make_unique<MultipathPort>(std::move(list_paths));
+std::unique_ptr<ReservationPort> create_multipath_port(PathLister list_paths, bool is_lio) {
+  return std::make_unique<MultipathPort>(std::move(list_paths), is_lio);
 }
 
 }  // namespace rollfs

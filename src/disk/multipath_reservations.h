@@ -21,6 +21,7 @@ using PathLister = std::function<Result<std::vector<ReservationPath>>()>;
 // the others. The latter can register a preempted key for a moment, so the host must not write
 // during the call, nor ever again under that key if it fails with another error than
 // kErrorUnreachable. A command on a failed path can take until its timeout, so it is a last resort.
-std::unique_ptr<ReservationPort> create_multipath_port(PathLister list_paths);
+// With `is_lio`, a preemption that has timed out is repeated on the same path.
+std::unique_ptr<ReservationPort> create_multipath_port(PathLister list_paths, bool is_lio = false);
 
 }  // namespace rollfs

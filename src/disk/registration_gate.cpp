@@ -15,8 +15,31 @@ Task<Result<>> RegistrationGate::run_command(Operation start_command) {
 }
 
 Task<Result<>> RegistrationGate::run_write(Operation start_write) {
+  return repeat_after_conflict(
+      std::bind_front(&RegistrationGate::run_command, this, std::move(start_write)));
+}
+
+Task<Result<>> RegistrationGate::run_slow_write(Operation start_write) {
+  return repeat_after_conflict(
+      std::bind_front(&RegistrationGate::run_slow_command, this, std::move(start_write)));
+}
+
+// The holder of `closing_mutex_` must not wait for a pending confirmation, which needs that mutex.
+Task<Result<>> RegistrationGate::run_slow_command(Operation start_command) {
+  while (true) {
+    {
+      const Mutex::Guard guard = co_await closing_mutex_.lock();
+      if (!is_confirmation_pending_) {
+        co_return co_await run_unless_fenced(std::move(start_command));
+      }
+    }
+    co_await opened_.wait();
+  }
+}
+
+Task<Result<>> RegistrationGate::repeat_after_conflict(Operation start_attempt) {
   for (int confirmation_count = 0;; ++confirmation_count) {
-    Result<> result = co_await run_command(start_write);
+    Result<> result = co_await start_attempt();
     if (result || result.error().code != kErrorFenced || is_fenced_) {
       co_return result;
     }

@@ -37,6 +37,9 @@ class RegistrationGate {
   Task<Result<>> run_command(Operation start_command);
   // Repeats the write if it conflicts and the registration is confirmed.
   Task<Result<>> run_write(Operation start_write);
+  // The same for a discard, which has no time bound. An exclusive operation waits for it before it
+  // closes the gate, so that heartbeats pass meanwhile.
+  Task<Result<>> run_slow_write(Operation start_write);
   // Runs `operation` while no command is running, to its end even if the caller is cancelled. The
   // registration is confirmed afterward.
   Task<Result<>> run_exclusively(Operation operation);
@@ -48,6 +51,9 @@ class RegistrationGate {
 
  private:
   Task<Result<>> run_unless_fenced(Operation operation) const;
+  Task<Result<>> run_slow_command(Operation start_command);
+  // `start_attempt` passes the gate itself.
+  Task<Result<>> repeat_after_conflict(Operation start_attempt);
   // `operation` and `result` may both be null.
   Task<> run_and_confirm(Operation operation, std::shared_ptr<Completion<Result<>>> result);
 

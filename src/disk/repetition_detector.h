@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <string>
+#include <utility>
 
 #include "base/units.h"
 
@@ -20,30 +21,40 @@ class RepetitionDetector {
  public:
   // No transport gives up a command sooner, so a faster write needs no look at the counters.
   static constexpr Duration kMinFailoverTime = 100ms;
+  // The counters also count harmless commands, such as a reservation conflict. Fast writes, which
+  // include the heartbeats, read them at this interval, so that no later write is blamed for those.
+  static constexpr Duration kSampleInterval = 250ms;
 
   explicit RepetitionDetector(std::function<PathErrors()> read_errors)
-      : read_errors_(std::move(read_errors)), counters_(read_errors_().counters) {}
+      : read_errors_(std::move(read_errors)), errors_(read_errors_()) {}
 
   // For an attempt whose failure the kernel has reported. It may still execute.
   void record_failure(TimePoint now) { failure_time_ = now; }
 
   // For a write that was issued at `issue_time`, and has just completed.
   bool may_have_repeated(TimePoint issue_time, TimePoint now) {
-    if (failure_time_ >= issue_time || now - issue_time < kMinFailoverTime) {
-      return failure_time_ >= issue_time;
+    const Duration duration = now - issue_time;
+    const bool is_slow = duration >= kMinFailoverTime;
+    if (is_slow || now >= next_sample_time_) {
+      sample_errors(now);
     }
-    const PathErrors errors = read_errors_();
-    if (errors.counters != counters_) {
-      counters_ = errors.counters;
-      record_failure(now);
-      return true;
-    }
-    return now - issue_time >= errors.command_timeout;
+    return failure_time_ >= issue_time ||
+           (is_slow && (change_time_ >= issue_time || duration >= errors_.command_timeout));
   }
 
  private:
+  void sample_errors(TimePoint now) {
+    const PathErrors previous_errors = std::exchange(errors_, read_errors_());
+    if (previous_errors.counters != errors_.counters) {
+      change_time_ = now;
+    }
+    next_sample_time_ = now + kSampleInterval;
+  }
+
   std::function<PathErrors()> read_errors_;
-  std::string counters_;
+  PathErrors errors_;
+  TimePoint next_sample_time_ = TimePoint::min();
+  TimePoint change_time_ = TimePoint::min();  // Of the last sample with other counters.
   TimePoint failure_time_ = TimePoint::min();
 };
 

@@ -234,6 +234,26 @@ TEST_P(KernelDeviceTest, FlushAndDiscardFailWithoutARegistration) {
   EXPECT_EQ(get_error_code(run_task(device_->discard(0, kMiB))), kErrorFenced);
 }
 
+TEST_P(KernelDeviceTest, DiscardDoesNotWaitForTheThreadOfReservationCommands) {
+  ASSERT_OK(run_task(write_filled(*device_, 0, kMiB, 7)));
+  const auto is_discarded = [this] {
+    std::byte value{};
+    return ::pread(image_.get(), &value, 1, 0) == 1 && value == std::byte{0};
+  };
+  std::latch release(1);
+  EXPECT_CALL(*port_, read_reservation).WillRepeatedly([&] {
+    release.wait();
+    return std::optional<ReservationKey>();
+  });
+  EXPECT_FALSE(run_task(run_with_timeout(loop_, 100ms, device_->read_reservation())));
+  for (int attempt = 0; attempt < 100 && !is_discarded(); ++attempt) {
+    std::ignore = run_task(run_with_timeout(loop_, 100ms, device_->discard(0, kMiB)));
+  }
+  EXPECT_TRUE(is_discarded());
+  release.count_down();
+  EXPECT_OK(run_task(device_->read_keys()));
+}
+
 TEST_P(KernelDeviceTest, WaitsForAnUnreachableDeviceAndBoundsOtherRetries) {
   ASSERT_OK(run_task(device_->register_key(1)));
   EXPECT_CALL(*port_, reserve(_));

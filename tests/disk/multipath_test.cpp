@@ -16,10 +16,11 @@ class MultipathPortTest : public testing::Test {
  protected:
   ReservationPort& make_port(const std::vector<int>& codes, size_t failed_index = SIZE_MAX) {
     used_paths_.clear();
-    port_ = create_multipath_port([this, codes, failed_index] {
+    codes_ = codes;
+    const auto list_paths = [this, failed_index] {
       std::vector<ReservationPath> paths;
-      for (size_t index = 0; index < codes.size(); ++index) {
-        const auto answer = testing::InvokeWithoutArgs([this, index, code = codes[index]] {
+      for (size_t index = 0; index < codes_.size(); ++index) {
+        const auto answer = testing::InvokeWithoutArgs([this, index, code = codes_[index]] {
           used_paths_.push_back(index);
           return code == 0 ? Result<>() : make_error(code);
         });
@@ -31,10 +32,13 @@ class MultipathPortTest : public testing::Test {
         paths.push_back({std::to_string(index), std::move(path), index == failed_index});
       }
       return paths;
-    });
+    };
+    port_ = create_multipath_port(list_paths, is_lio_);
     return *port_;
   }
 
+  bool is_lio_ = false;
+  std::vector<int> codes_;
   std::vector<size_t> used_paths_;
   std::unique_ptr<ReservationPort> port_;
 };
@@ -61,11 +65,27 @@ TEST_F(MultipathPortTest, PreemptsOnTheFirstPathThatWorks) {
             kErrorFenced);
 }
 
-TEST_F(MultipathPortTest, RepeatsATimedOutPreemptionOnlyOnItsPath) {
+TEST_F(MultipathPortTest, RepeatsATimedOutPreemptionOfLioOnlyOnItsPath) {
+  is_lio_ = true;
   ReservationPort& port = make_port({kErrorFenced, ETIMEDOUT, 0});
   EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
   EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
   EXPECT_THAT(used_paths_, ElementsAre(0, 1, 1));
+}
+
+TEST_F(MultipathPortTest, RepeatsATimedOutPreemptionOnAnotherPath) {
+  ReservationPort& port = make_port({ETIMEDOUT, 0});
+  EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
+  EXPECT_OK(port.preempt_and_abort(1, 2));
+  EXPECT_THAT(used_paths_, ElementsAre(0, 1));
+}
+
+TEST_F(MultipathPortTest, PreemptsOnAnotherPathOfLioIfTheTimedOutOneReturnsUnregistered) {
+  is_lio_ = true;
+  ReservationPort& port = make_port({ETIMEDOUT, 0});
+  EXPECT_EQ(get_error_code(port.preempt_and_abort(1, 2)), ETIMEDOUT);
+  codes_ = {kErrorFenced, 0};
+  EXPECT_OK(port.preempt_and_abort(1, 2));
 }
 
 TEST_F(MultipathPortTest, UsesAFailedPathOnlyIfNoOtherAnswers) {

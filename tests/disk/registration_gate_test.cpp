@@ -82,6 +82,35 @@ TEST_F(RegistrationGateTest, ExclusiveOperationsExcludeCommandsWithoutStarvingTh
   EXPECT_EQ(get_error_code(second.get_result()), EIO);
 }
 
+TEST_F(RegistrationGateTest, HeartbeatsPassWhileAnExclusiveOperationWaitsForASlowWrite) {
+  ManualOperation discard;
+  const PendingCommand slow_write(process_, gate_.run_slow_write(discard.get_function()));
+  finish_call(write_, {});
+  const PendingCommand preemption(process_, gate_.run_exclusively(other_.get_function()));
+  simulator_->run_for(1ms);
+  const PendingCommand heartbeat(process_, gate_.run_write(write_.get_function()));
+  simulator_->run_for(1ms);
+  ASSERT_EQ(write_.get_call_count(), 2);
+  finish_call(write_, {});
+  EXPECT_EQ(other_.get_call_count(), 0);
+
+  finish_call(discard, {});
+  finish_call(other_, {});
+  finish_call(confirmation_, {});
+  EXPECT_OK(preemption.get_result());
+}
+
+TEST_F(RegistrationGateTest, RepeatsASlowWriteAfterTheConfirmation) {
+  const PendingCommand slow_write(process_, gate_.run_slow_write(other_.get_function()));
+  finish_call(write_, {});
+  finish_call(other_, make_error(kErrorFenced));
+  EXPECT_EQ(other_.get_call_count(), 1);
+  finish_call(confirmation_, {});
+  EXPECT_EQ(other_.get_call_count(), 2);
+  finish_call(other_, {});
+  EXPECT_OK(slow_write.get_result());
+}
+
 TEST_F(RegistrationGateTest, FencesAHostWhoseWriteKeepsConflicting) {
   for (int index = 0; index < 3; ++index) {
     finish_call(write_, make_error(kErrorFenced));

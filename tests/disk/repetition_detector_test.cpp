@@ -19,9 +19,23 @@ class RepetitionDetectorTest : public testing::Test {
   }};
 };
 
-TEST_F(RepetitionDetectorTest, FastWriteReadsNoCounter) {
-  EXPECT_FALSE(may_have_repeated(1s, 1050ms));
-  EXPECT_EQ(read_count_, 1);
+TEST_F(RepetitionDetectorTest, FastWritesReadTheCountersOncePerInterval) {
+  for (Duration time = 1s; time < 1s + RepetitionDetector::kSampleInterval; time += 1ms) {
+    EXPECT_FALSE(may_have_repeated(time - 50ms, time));
+  }
+  EXPECT_EQ(read_count_, 2);
+}
+
+TEST_F(RepetitionDetectorTest, ErrorBeforeAnEarlierHeartbeatDoesNotAffectASlowWrite) {
+  errors_.counters = "sda=0x1 ";
+  EXPECT_FALSE(may_have_repeated(1s, 1001ms));
+  EXPECT_FALSE(may_have_repeated(60s, 61s));
+}
+
+TEST_F(RepetitionDetectorTest, ErrorThatAFastWriteSamplesAffectsAPendingSlowWrite) {
+  errors_.counters = "sda=0x1 ";
+  EXPECT_FALSE(may_have_repeated(2s, 2001ms));
+  EXPECT_TRUE(may_have_repeated(1s, 3s));
 }
 
 TEST_F(RepetitionDetectorTest, SlowWriteWithoutAnErrorIsRepeatedOnlyAfterTheTimeout) {

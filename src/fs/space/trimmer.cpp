@@ -9,8 +9,7 @@ namespace {
 
 constexpr Duration kStepDuration = 1s;
 // These bound the wait of other nodes for the group, and what a failure withholds.
-// A failure withholds a batch.
-constexpr uint64_t kMaxBatchBlockCount = 64 * kMiB / kBlockSize;
+constexpr uint64_t kMaxBatchBlockCount = DiscardLimit::kMaxSize / kBlockSize;
 constexpr size_t kMaxBatchRangeCount = 32;
 constexpr uint64_t kMinBatchCountPerGroup = 4;
 
@@ -60,7 +59,10 @@ Task<Result<>> Trimmer::trim_batch(TrimProgress& progress) {
   CO_TRY(co_await targets.add_ranges(ranges));
   for (const auto& [first, count] : ranges) {
     count_probe("fs.range_discarded");
-    CO_TRY(co_await volume_.disk.discard(first * kBlockSize, count * kBlockSize));
+    const TimePoint start_time = volume_.get_loop().get_time();
+    const Result<> result = co_await volume_.disk.discard(first * kBlockSize, count * kBlockSize);
+    limit_.record_discard(count * kBlockSize, volume_.get_loop().get_time() - start_time);
+    CO_TRY(result);
     // A disk on which each discard looks repeated would otherwise have all free space withheld.
     if (count_withheld_blocks(volume_.view->quarantine, first, count) > 0) {
       co_return make_error(EIO, "the discard of {} blocks from block {} was repeated or too slow",
@@ -95,6 +97,7 @@ Task<Result<std::vector<BlockRange>>> Trimmer::find_batch(LockedGroup& group,
     return !test_bit(sectors[(index / bits_per_sector) - first_sector]->get_content().payload,
                      index % bits_per_sector);
   };
+  const uint64_t max_count = limit_.get_size() / kBlockSize;
   while (bit < end && ranges.size() < kMaxBatchRangeCount) {
     const WithholdingRun run =
         find_withholding_run(volume_.view->quarantine, first_block + bit, end - bit);
@@ -103,11 +106,16 @@ Task<Result<std::vector<BlockRange>>> Trimmer::find_batch(LockedGroup& group,
     while (count < run.block_count && is_free(bit + count) == is_run_free) {
       ++count;
     }
-    if (is_run_free && !run.is_withheld) {
+    const bool is_discarded = is_run_free && !run.is_withheld;
+    if (is_discarded) {
+      count = std::min(count, max_count);
       ranges.push_back({first_block + bit, count});
     }
     bit += count;
     position += count;
+    if (is_discarded && count == max_count) {
+      break;  // The next batch has the adapted limit.
+    }
   }
   co_return ranges;
 }

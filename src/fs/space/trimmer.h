@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fs/space/block_pool.h"
+#include "fs/space/discard_limit.h"
 #include "fs/space/locked_group.h"
 #include "fs/space/trim_progress.h"
 
@@ -30,6 +31,7 @@ class Trimmer {
 
   const Volume& volume_;
   SlotTable& table_;
+  DiscardLimit limit_;
   bool is_stopped_ = false;
   Mutex mutex_;
   TaskScope tasks_;
