@@ -1,8 +1,10 @@
 #include "fuse/caller/thread_status.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,6 +37,31 @@ std::optional<BlockedSystemCall> parse_system_call(uint32_t thread_id, const std
   uint64_t stack_pointer = 0;
   fields >> stack_pointer >> call.program_counter;
   return fields ? std::optional(translate_i386_call(thread_id, call)) : std::nullopt;
+}
+
+bool is_creating_open(uint32_t thread_id, const BlockedSystemCall& call) {
+  uint64_t flags = 0;
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_creat:
+      return true;
+    case SYS_open:
+      flags = call.arguments[1];
+      break;
+#endif
+    case SYS_openat:
+      flags = call.arguments[2];
+      break;
+    case SYS_openat2: {  // The first member of `open_how`.
+      const iovec local{&flags, sizeof(flags)};
+      const iovec remote{std::bit_cast<void*>(call.arguments[2]), sizeof(flags)};
+      ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+      break;
+    }
+    default:
+      break;
+  }
+  return (flags & O_CREAT) != 0;
 }
 
 }  // namespace
@@ -190,8 +217,13 @@ bool is_reading_attributes(uint32_t thread_id) {
 }
 
 CallPhase read_call_phase(uint32_t thread_id) {
-  const std::string stack =
-      read_blocked_system_call(thread_id) ? read_thread_file(thread_id, "stack") : "";
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  return call ? parse_call_phase(read_thread_file(thread_id, "stack"),
+                                 is_creating_open(thread_id, *call))
+              : CallPhase::kUnknown;
+}
+
+CallPhase parse_call_phase(std::string_view stack, bool is_creating_open) {
   // A compiler can give a name a suffix such as ".isra.0".
   const auto has_frame = [&](std::string_view function) {
     return stack.find(fmt::format(" {}+", function)) != std::string::npos ||
@@ -205,6 +237,12 @@ CallPhase read_call_phase(uint32_t thread_id) {
   }
   if (stack.find(" lookup_one") != std::string::npos) {
     return CallPhase::kUnknown;  // A filesystem above this one is about to use a name.
+  }
+  // A compiler can inline lookup_open(). The other requests of an open have one of these frames.
+  constexpr std::array kOtherOpenSteps = {"may_open", "vfs_open", "step_into", "complete_walk"};
+  if (is_creating_open && has_frame("path_openat") &&
+      std::ranges::none_of(kOtherOpenSteps, has_frame)) {
+    return CallPhase::kDirectoryChange;
   }
   constexpr std::array kChanges = {
       "lookup_open",     "vfs_create",  "vfs_mknod",      "vfs_mkdir",    "vfs_symlink",

@@ -83,6 +83,8 @@ enum class CallPhase : uint8_t {
 
 // Reads the kernel's stack, which requires CAP_SYS_ADMIN. The event loop must not call it.
 CallPhase read_call_phase(uint32_t thread_id);
+// `stack` has the format of /proc/TID/stack. `is_creating_open` is true for an open with O_CREAT.
+CallPhase parse_call_phase(std::string_view stack, bool is_creating_open);
 
 // True if the thread has exited, or its stack shows a sleep outside any SETATTR and LINK. The
 // event loop must not call it.
