@@ -19,6 +19,7 @@ struct MountArguments {
   std::vector<std::string> option_lists;
   std::string log_path;
   bool is_foreground = false;
+  bool is_sloppy = false;
 };
 
 void print_mounted() {
@@ -27,8 +28,11 @@ void print_mounted() {
 }
 
 Result<> run_mount(const MountArguments& arguments) {
-  const std::string option_list =
+  std::string option_list =
       fmt::format("{},{}", kDefaultOptions, fmt::join(arguments.option_lists, ","));
+  if (arguments.is_sloppy) {
+    option_list = remove_unknown_options(option_list);
+  }
   MountOptions options = TRY(parse_mount_options(option_list));
   // A background process changes its working directory.
   const std::string disk_location =
@@ -88,6 +92,7 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
                    "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
                    "noexec, sync, relatime")
       ->allow_extra_args(false);
+  command->add_flag("--sloppy", arguments->is_sloppy, "Ignore unknown options, as `mount -s` does");
   CLI::Option* foreground = command->add_flag(
       "--foreground", arguments->is_foreground,
       "Print `mounted` when ready, log to standard error and run until unmounted");

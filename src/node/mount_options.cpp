@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/split.hpp>
 
 #include "base/parse.h"
@@ -12,6 +13,8 @@
 
 namespace rollfs {
 namespace {
+
+constexpr int kErrorUnknownOption = ENOPROTOOPT;  // parse_mount_options() reports EINVAL.
 
 constexpr uint64_t kMinCacheSize = kMiB;
 constexpr Duration kMaxNetworkDelay = 1s;
@@ -82,7 +85,7 @@ Result<> apply_flag(MountOptions& options, std::string_view name) {
   } else {
     const auto* flag = std::ranges::find(kGenericFlags, name, &GenericFlag::name);
     if (flag == kGenericFlags.end()) {
-      return make_error(EINVAL, "unknown option, or an option that requires a value");
+      return make_error(kErrorUnknownOption, "unknown option, or an option that requires a value");
     }
     options.mount_flags = (options.mount_flags & ~flag->cleared_flags) | flag->set_flags;
   }
@@ -126,9 +129,16 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
       return make_error(EINVAL, "the maximum is {} ms", kMaxNetworkDelay / 1ms);
     }
   } else {
-    return make_error(EINVAL, "unknown option, or an option that takes no value");
+    return make_error(kErrorUnknownOption, "unknown option, or an option that takes no value");
   }
   return {};
+}
+
+Result<> apply_option(MountOptions& options, std::string_view item) {
+  const size_t separator = item.find('=');
+  return separator == std::string_view::npos
+             ? apply_flag(options, item)
+             : apply_assignment(options, item.substr(0, separator), item.substr(separator + 1));
 }
 
 std::vector<std::string> split_options(std::string_view text) {
@@ -148,12 +158,10 @@ bool is_changeable_option(std::string_view item) {
 Result<MountOptions> parse_mount_options(std::string_view text) {
   MountOptions options;
   for (const std::string_view item : split_options(text)) {
-    const size_t separator = item.find('=');
-    const Result<> result =
-        separator == std::string_view::npos
-            ? apply_flag(options, item)
-            : apply_assignment(options, item.substr(0, separator), item.substr(separator + 1));
-    if (!result) {
+    if (Result<> result = apply_option(options, item); !result) {
+      if (result.error().code == kErrorUnknownOption) {
+        result.error().code = EINVAL;
+      }
       return add_context(result.error(), fmt::format("invalid mount option '{}'", item));
     }
   }
@@ -164,6 +172,16 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
       !options.is_exported && (options.mount_flags & MS_SYNCHRONOUS) == 0;
   options.is_writeback &= options.filesystem.allows_deferral;
   return options;
+}
+
+std::string remove_unknown_options(std::string_view text) {
+  std::vector<std::string> items = split_options(text);
+  std::erase_if(items, [](const std::string& item) {
+    MountOptions options;
+    const Result<> result = apply_option(options, item);
+    return !result && result.error().code == kErrorUnknownOption;
+  });
+  return boost::join(items, ",");
 }
 
 Result<std::string> change_mount_options(std::string_view text, std::string_view changes) {

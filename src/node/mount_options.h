@@ -42,6 +42,8 @@ struct MountOptions {
 // Parses a comma-separated list, in which a later option overrides an earlier one. The error of an
 // unknown option or an invalid value names the option.
 Result<MountOptions> parse_mount_options(std::string_view text);
+// Keeps a known option with an invalid value.
+std::string remove_unknown_options(std::string_view text);
 
 // Returns the list `text` after `changes`, a list of the options that a live mount can change. The
 // result has no `soft`, `nowriteback` or `durability=write`, which earlier releases lack.
