@@ -58,6 +58,11 @@ void LocalMember::add_reports(Heartbeat& heartbeat) {
     if (context_.callbacks.report_stall && heartbeat.unreachable_peers.empty()) {
       heartbeat.stall = context_.callbacks.report_stall();
     }
+  } else if (view_ && context_.callbacks.report_stall && !is_leaving_ &&
+             own_stall_judge_.is_stuck(*view_, id_, context_.callbacks.report_stall(), now)) {
+    // The request of the next incarnation to join has this one evicted at once.
+    count_probe("membership.stuck_member_resigned");
+    end_membership(make_error(kErrorFenced, "it is stuck with a lock that other nodes wait for"));
   }
   stall_ = heartbeat.stall;
   lag_judge_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag}, now);

@@ -9,6 +9,7 @@
 #include "membership/lag_meter.h"
 #include "membership/membership_context.h"
 #include "membership/messages.h"
+#include "membership/own_stall_judge.h"
 
 namespace rollfs {
 
@@ -107,6 +108,7 @@ class LocalMember {
   FailureHistory failure_history_;
   LagMeter lag_meter_;
   LagJudge lag_judge_;
+  OwnStallJudge own_stall_judge_;
   uint64_t report_count_ = 0;
   std::optional<StallReport> stall_;
   std::map<NodeId, EvictionCause> depositions_;
