@@ -1,5 +1,6 @@
 """The common part of scenarios in which a daemon restarts while a removed file is open."""
 
+import contextlib
 import errno
 import json
 import os
@@ -31,11 +32,14 @@ def check_file_after_restart(
         os.unlink(cluster.get_path(1, FILE_NAME))
     os.write(descriptor, b"data")
     os.fsync(descriptor)
+    daemon = os.pidfd_open(process_id)
     os.kill(process_id, signal.SIGSTOP)  # Delays the restart, as a core dump does.
     try:
         run_trigger(cluster)
     finally:
-        os.kill(process_id, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):  # The supervisor can have ended it.
+            signal.pidfd_send_signal(daemon, signal.SIGKILL)
+        os.close(daemon)
     wait_for_log_line(cluster, 1, b"has rejoined")
     try:
         with open(descriptor, "rb", buffering=0):
