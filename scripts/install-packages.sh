@@ -9,7 +9,7 @@ declare -A packages_by_group=(
            libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libsodium-dev
            libspdlog-dev libxxhash-dev nlohmann-json3-dev jq
            libblkid-dev liburing-dev git xz-utils"
-  [test]="acl attr gcc gcc-multilib libc6-dev liblmdb-dev python3 restic rsync"
+  [test]="acl attr fio gcc gcc-multilib libc6-dev liblmdb-dev python3 restic rsync"
   [lint]="clang-format-19 clang-tidy-19 python3 shellcheck"
   [package]="binutils dpkg-dev file rpm"
   [instrumentation]="libclang-rt-19-dev llvm-19"

@@ -10,4 +10,4 @@
 
 **Cost:** Three entries of the recovery memory for each file with a writer, and up to three map lookups for each extending write (by count).
 
-**Test:** `tests/scenarios/regressions/upgrade/upgrade_fails_ring_write.py`, `tests/scenarios/regressions/upgrade/new_daemon_misplaces_ring_write.py`, `tests/scenarios/manual/fio_verifies_through_upgrades.py`.
+**Test:** `tests/scenarios/regressions/upgrade/upgrade_fails_ring_write.py`, `tests/scenarios/regressions/upgrade/new_daemon_misplaces_ring_write.py`, `tests/scenarios/regressions/upgrade/fio_verifies_through_upgrades.py`.

@@ -1,7 +1,7 @@
 """fio verifies its data without an error while its node is upgraded live.
 
-One job runs for each of ENGINES. --long has 20 upgrades, and --crash crashes the daemon instead. A
-crash loses the stores of a mapping, so it omits that engine.
+One job runs for each of ENGINES. --crash crashes the daemon instead. A crash loses the stores of a
+mapping, so it omits that engine.
 """
 
 import json
@@ -14,7 +14,7 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 
 IS_CRASH = "--crash" in sys.argv
 ENGINES = ["psync", "libaio", "io_uring"] + ([] if IS_CRASH else ["mmap"])
-UPGRADE_COUNT = 20 if "--long" in sys.argv else 3
+UPGRADE_COUNT = 20
 OPTIONS = [
     *("--rw=randwrite", "--bs=4k", "--size=1M", "--iodepth=4", "--loops=1000000"),
     *("--verify=crc32c", "--verify_fatal=1", "--verify_state_save=0", "--output-format=json"),
