@@ -25,6 +25,7 @@ struct QuotaArguments {
   std::optional<std::string> user;
   std::optional<std::string> group;
   std::optional<std::string> path;
+  std::optional<uint32_t> project_id;
   std::optional<uint64_t> block_count;
   std::optional<uint64_t> inode_count;
   bool includes_unlimited = false;
@@ -130,7 +131,9 @@ Result<> run_set(const QuotaArguments& arguments) {
 }
 
 Result<> run_delete(const QuotaArguments& arguments) {
-  const Json request = TRY(make_request(arguments, kQuotaDeleteCommand));
+  const Json request = arguments.project_id ? Json{{"command", kQuotaDeleteCommand},
+                                                   {"project_id", *arguments.project_id}}
+                                            : TRY(make_request(arguments, kQuotaDeleteCommand));
   const Json answer = TRY(call_daemon(arguments.mountpoint, request, kNoControlTimeout));
   fmt::print("{}\n", arguments.prints_json ? answer.dump() : "deleted the quota");
   return {};
@@ -222,7 +225,10 @@ void add_quota_command(CLI::App& app, CommandAction& action) {
       ->add_flag("--all", arguments->includes_unlimited,
                  "Include users and groups without a limit");
   add_subcommand("delete", "Remove the limits of one directory, user or group", run_delete,
-                 " --group lighting");
+                 " --group lighting")
+      ->add_option("--project", arguments->project_id,
+                   "The ID that `quota list` shows for a tree whose top directory is gone")
+      ->excludes("--user", "--group", "--path");
   add_subcommand("check", "Compare the usage counters with the inodes", run_check, "")
       ->add_flag("--repair", arguments->repairs, "Correct all counters that are wrong");
 }

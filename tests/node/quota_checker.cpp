@@ -7,6 +7,7 @@
 namespace rollfs {
 
 Result<> QuotaChecker::set_limits(SimulatedNode& node, int64_t free_block_count) {
+  workload_.may_exceed_quota = true;
   QuotaService& quotas = node.get_daemon().find_incarnation()->get_filesystem().get_quotas();
   const QuotaTarget tree{QuotaType::kProject, kRootInode.number};
   TRY(node.run_task(quotas.set_limit(tree, {})));

@@ -73,13 +73,14 @@ void RecordingClient::record_error(Operation& operation, const Error& error) {
     return;
   }
   operation.is_outcome_known = true;
+  // For the model, either is a refusal without an effect.
   operation.error_code = error.code == EDQUOT ? ENOSPC : error.code;
   // Only a full slot table can refuse a write to preallocated blocks. Under a snapshot, every
   // change can need space.
   const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
                            workload_.orphan_batch_size == 0;
   const bool is_read = std::set{kLookup, kListEntry, kRead, kGetSize}.contains(operation.kind);
-  if (operation.error_code == ENOSPC && workload_.may_run_out_of_space && !is_read &&
+  if (workload_.may_lack_space(error.code) && !is_read &&
       (workload_.has_snapshots || (may_need_space(operation.kind) && !is_reserved))) {
     count_probe("workload.out_of_space");
     return;

@@ -75,6 +75,11 @@ class Workload {
   // Yields false if `deadline` expired first.
   Suspension wait_for_burst(TimePoint deadline) { return burst_started_.wait_until(deadline); }
 
+  [[nodiscard]] bool may_lack_space(int error_code) const {
+    return (error_code == ENOSPC && may_run_out_of_space) ||
+           (error_code == EDQUOT && may_exceed_quota);
+  }
+
   void report_violation(std::string text);
 
   const Simulator& simulator;
@@ -83,6 +88,7 @@ class Workload {
   size_t orphan_batch_size = 0;
   bool creates_after_batch = false;  // One more orphan, while the batch is being freed.
   bool may_run_out_of_space = false;
+  bool may_exceed_quota = false;
   bool may_preallocate = false;
   bool has_upgrades = false;  // Every node is upgraded live, again and again.
   bool may_have_disk_errors = false;

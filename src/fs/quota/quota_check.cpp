@@ -7,6 +7,8 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxConcurrentGroupCount = 16;
+// They share their collections, each of which retries all accounts that the table cannot store.
+constexpr size_t kMaxConcurrentCorrectionCount = 64;
 
 Task<Result<QuotaUsage>> scan_usage(const Volume& volume) {
   QuotaUsage usage;
@@ -72,12 +74,15 @@ Task<Result<CheckedAccounts>> check_quota_accounts(Volume& volume, QuotaManager&
     co_return accounts;
   }
   CO_TRY(co_await quotas.load_limits());
+  std::vector<Task<Result<>>> corrections;
   for (const auto& [key, account] : accounts) {
     if (account.is_wrong() || quotas.get_ledger().get_limits().contains(key)) {
-      CO_TRY(co_await quotas.correct_account(
+      corrections.push_back(quotas.correct_account(
           key, account.is_wrong() ? account.scanned - account.counted : QuotaAmount{}));
     }
   }
+  CO_TRY(
+      co_await run_all(volume.get_loop(), std::move(corrections), kMaxConcurrentCorrectionCount));
   co_return accounts;
 }
 

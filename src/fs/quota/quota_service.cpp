@@ -116,13 +116,7 @@ Task<Result<>> QuotaService::set_limit(QuotaTarget target, LimitChange change) {
 Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
   CO_TRY(check_format());
   if (target.type != QuotaType::kProject) {
-    const QuotaKey key{target.type, static_cast<uint32_t>(target.id)};
-    co_return co_await quotas_.change_limit(key, [key](QuotaLimits& stored) -> Result<> {
-      if (stored.limits.erase(key) == 0) {
-        return make_error(ENOENT, "{} has no quota", key.to_string());
-      }
-      return {};
-    });
+    co_return co_await erase_limit({target.type, static_cast<uint32_t>(target.id)});
   }
   const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
   CO_TRY(co_await assigner_.finish_assignment());
@@ -130,6 +124,39 @@ Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
   if (!fields.is_project_root) {
     co_return make_error(ENOENT, "the directory has no quota of its own");
   }
+  co_return co_await delete_tree_limit(id, fields);
+}
+
+Task<Result<>> QuotaService::delete_project_limit(uint32_t project_id) {
+  CO_TRY(check_format());
+  const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
+  CO_TRY(co_await assigner_.finish_assignment());
+  const QuotaKey key{QuotaType::kProject, project_id};
+  const QuotaLimits stored = CO_TRY(co_await quotas_.read_stored_limits());
+  if (const auto limit = stored.limits.find(key); limit != stored.limits.end()) {
+    const InodeId id = limit->second.directory;
+    const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
+    if (!fields && fields.error().code != ESTALE && !is_damage(fields.error())) {
+      co_return Failure(fields.error());
+    }
+    if (fields && fields->is_project_root && fields->project_id == project_id &&
+        fields->link_count > 0) {
+      co_return co_await delete_tree_limit(id, *fields);
+    }
+  }
+  co_return co_await erase_limit(key);
+}
+
+Task<Result<>> QuotaService::erase_limit(QuotaKey key) {
+  return quotas_.change_limit(key, [key](QuotaLimits& stored) -> Result<> {
+    if (stored.limits.erase(key) == 0) {
+      return make_error(ENOENT, "{} has no quota", key.to_string());
+    }
+    return {};
+  });
+}
+
+Task<Result<>> QuotaService::delete_tree_limit(InodeId id, InodeFields fields) {
   const InodeFields parent = CO_TRY(co_await services_.inodes.read_fields(fields.parent));
   const QuotaKey key{QuotaType::kProject, fields.project_id};
   const ProjectAssignment assignment{key.id, id == kRootInode ? 0 : parent.project_id, id, {id}};

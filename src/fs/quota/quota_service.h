@@ -44,6 +44,8 @@ class QuotaService {
   // Both return once every node enforces the result, and a tree has its project.
   Task<Result<>> set_limit(QuotaTarget target, LimitChange change);
   Task<Result<>> delete_limit(QuotaTarget target);
+  // Also works if the top directory is gone. The remaining files then count toward no project.
+  Task<Result<>> delete_project_limit(uint32_t project_id);
 
   // Has all nodes merge their usage. Returns false if one does not answer in time or cannot do
   // that.
@@ -70,6 +72,9 @@ class QuotaService {
   Task<Result<std::pair<InodeId, InodeFields>>> read_directory_fields(QuotaTarget target);
   Task<Result<>> store_limit(QuotaKey key, InodeId directory, LimitChange change,
                              std::optional<ProjectAssignment> assignment);
+  Task<Result<>> erase_limit(QuotaKey key);
+  // Requires QuotaLock::kAssignment.
+  Task<Result<>> delete_tree_limit(InodeId id, InodeFields fields);
   Task<Result<uint32_t>> choose_project_id();
   Task<Result<std::vector<QuotaKey>>> list_removed_projects();
   Task<Result<>> load_path(InodeId directory);

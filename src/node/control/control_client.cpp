@@ -81,7 +81,7 @@ Result<> send_request(int socket, std::string_view request) {
 Result<std::string> receive_response(int socket) {
   std::string response;
   std::array<char, 16 * kKiB> buffer{};
-  while (response.size() <= kMaxControlMessageSize) {
+  while (response.size() <= kMaxControlResponseSize) {
     const ssize_t size = ::recv(socket, buffer.data(), buffer.size(), 0);
     // ECONNRESET follows the response of a daemon that did not read the request.
     if (size == 0 || (size < 0 && errno == ECONNRESET)) {
@@ -93,7 +93,7 @@ Result<std::string> receive_response(int socket) {
       return make_socket_error("receive the response");
     }
   }
-  return make_error(EMSGSIZE, "the response exceeds {} bytes", kMaxControlMessageSize);
+  return make_error(EMSGSIZE, "the response exceeds {} bytes", kMaxControlResponseSize);
 }
 
 Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Json& request,

@@ -14,6 +14,8 @@
 namespace rollfs {
 
 inline constexpr size_t kMaxControlMessageSize = 4 * kMiB;
+// A listing of quota accounts takes about 150 bytes for each user and group.
+inline constexpr size_t kMaxControlResponseSize = kGiB;
 inline constexpr std::string_view kStatusCommand = "status";
 // A flag of the status request.
 inline constexpr std::string_view kOmitViewArgument = "omit_view";

@@ -71,6 +71,14 @@ Task<Result<Json>> handle_set(QuotaService& quotas, const Json& request) {
 }
 
 Task<Result<Json>> handle_delete(QuotaService& quotas, const Json& request) {
+  if (request.contains("project_id")) {
+    const auto id = CO_TRY(get_control_argument<uint64_t>(request, "project_id"));
+    if (id > UINT32_MAX) {
+      co_return make_error(EINVAL, "there is no project with the ID {}", id);
+    }
+    CO_TRY(co_await quotas.delete_project_limit(id));
+    co_return Json::object();
+  }
   const QuotaTarget target = CO_TRY(decode_target(request));
   CO_TRY(co_await quotas.delete_limit(target));
   co_return Json::object();
