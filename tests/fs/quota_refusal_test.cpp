@@ -94,6 +94,28 @@ TEST_P(QuotaRefusalTest, FollowsEachCallOfAnyNodeAcrossAnUpgradeAndAFailure) {
   EXPECT_EQ(count_wrong_accounts(), 0);
 }
 
+Task<Result<>> hold_account_lock(SimulatedNode& node, QuotaKey key, Duration duration) {
+  const LockName name = make_lock_name(LockType::kQuota, (uint64_t{1} << 40U) + key.to_integer());
+  const LockGuard guard = CO_TRY(co_await node.get_daemon().find_incarnation()->get_locks().acquire(
+      name, LockMode::kExclusive));
+  co_await sleep_for(node.get_loop(), duration);
+  co_return {};
+}
+
+TEST_P(QuotaRefusalTest, CallThatHasWaitedForTheAccountStillCollectsTheOrphans) {
+  start_cluster({.node_count = 4, .seed = GetParam()});
+  set_limit(make_target("/show"), {.inode_count = 2});
+  ASSERT_OK(get_node(0).write_file("/show/old", "x"));
+  get_node(3).kill();  // Starts the grace period, which keeps the orphan.
+  cluster_->advance_clock(12s);
+  ASSERT_OK(get_node(1).read_file("/show/old"));
+  ASSERT_OK(get_node(0).unlink_file("/show/old"));
+  const PendingCall holder(get_node(2),
+                           hold_account_lock(get_node(2), {QuotaType::kProject, 1}, 7s));
+  cluster_->advance_clock(100ms);
+  EXPECT_OK(get_node(0).write_file("/show/new", ""));
+}
+
 TEST_P(QuotaRefusalTest, OtherCallsDoNotTakeTheRoomForWhichACallHasWaited) {
   start_cluster({.node_count = kClientCount, .seed = GetParam()});
   set_limit(make_target("/show"), {.inode_count = 1 + (2 * kClientCount)});

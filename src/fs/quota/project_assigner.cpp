@@ -9,6 +9,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kDamageRetryInterval = 60s;
 constexpr size_t kListingBatchSize = 512;
 // Together they leave room in the command queue for the heartbeat and for file operations.
 constexpr size_t kMaxConcurrentDirectoryCount = 4;
@@ -19,14 +20,16 @@ constexpr size_t kMaxConcurrentFileCount = 16;
 // Loading the limits here also spares the next call that wait.
 Task<> ProjectAssigner::resume_assignments() {
   while (true) {
+    Duration delay = kPollInterval;
     if (co_await quotas_.load_limits() && quotas_.get_assignment() &&
         volume_.view->coordinator == volume_.get_node_id()) {
       if (const Result<> result = co_await lock_and_finish_assignment(); !result) {
         log_warning("the assignment of a directory tree to its quota will be retried: {}",
                     result.error().to_string());
+        delay = is_damage(result.error()) ? kDamageRetryInterval : delay;
       }
     }
-    co_await sleep_for(volume_.get_loop(), kPollInterval);
+    co_await sleep_for(volume_.get_loop(), delay);
   }
 }
 
@@ -36,12 +39,7 @@ Task<Result<>> ProjectAssigner::lock_and_finish_assignment() {
 }
 
 Task<Result<>> ProjectAssigner::finish_assignment() {
-  const auto remove_first_directory = [](QuotaLimits& stored) -> Result<> {
-    if (stored.assignment && !stored.assignment->pending_directories.empty()) {
-      stored.assignment->pending_directories.erase(stored.assignment->pending_directories.begin());
-    }
-    return {};
-  };
+  damaged_directories_.clear();
   const auto end_if_complete = [](QuotaLimits& stored) -> Result<> {
     if (stored.assignment && stored.assignment->pending_directories.empty()) {
       stored.assignment.reset();
@@ -59,12 +57,45 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
       // This also recalls the grants, which were computed from a part of the usage.
       CO_TRY(co_await quotas_.change_limit({QuotaType::kProject, assignment_.new_project},
                                            end_if_complete));
-    } else {
-      const InodeId root = assignment_.pending_directories.front();
-      CO_TRY(co_await skip_if_freed_or_damaged("assign directory", root.number, assign_tree(root)));
-      CO_TRY(co_await quotas_.change_stored_limits(remove_first_directory));
+      continue;
     }
+    const auto next = std::ranges::find_if(assignment_.pending_directories, [this](InodeId id) {
+      return !damaged_directories_.contains(id);
+    });
+    if (next == assignment_.pending_directories.end()) {
+      co_return make_error(kErrorCorrupt,
+                           "the last change of a directory's quota is incomplete, because "
+                           "directory {} is damaged; it continues after `rollfs scrub start "
+                           "--repair`",
+                           assignment_.pending_directories.front().number);
+    }
+    CO_TRY(co_await assign_pending_directory(*next));
   }
+}
+
+Task<Result<>> ProjectAssigner::assign_pending_directory(InodeId root) {
+  CO_TRY(co_await defer_if_damaged(root, assign_tree(root)));
+  co_return co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
+    if (!stored.assignment) {
+      return {};
+    }
+    std::vector<InodeId>& pending = stored.assignment->pending_directories;
+    if (const auto first = std::ranges::find(pending, root); first != pending.end()) {
+      pending.erase(first);  // A further entry is from a move during the walk.
+    }
+    std::ranges::copy_if(damaged_directories_, std::back_inserter(pending),
+                         [&](InodeId id) { return std::ranges::count(pending, id) == 0; });
+    return {};
+  });
+}
+
+Task<Result<>> ProjectAssigner::defer_if_damaged(InodeId directory, Task<Result<>> task) {
+  const Result<> result = co_await task;
+  if (!result && is_damage(result.error())) {
+    damaged_directories_.insert(directory);
+    co_return {};
+  }
+  co_return !result && result.error().code == ESTALE ? Result<>() : result;
 }
 
 Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
@@ -75,8 +106,8 @@ Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
     std::vector<Task<Result<>>> tasks;
     for (; !directories.empty() && tasks.size() < kMaxConcurrentDirectoryCount;
          directories.pop_back()) {
-      tasks.push_back(skip_if_freed_or_damaged("assign directory", directories.back().id.number,
-                                               assign_directory(directories.back(), directories)));
+      tasks.push_back(defer_if_damaged(directories.back().id,
+                                       assign_directory(directories.back(), directories)));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks)));
   }

@@ -16,7 +16,8 @@ class ProjectAssigner {
   void start() { tasks_.spawn(resume_assignments()); }
   void stop() { tasks_.cancel_all(); }
 
-  // Finishes the stored assignment, if any. Requires QuotaLock::kAssignment in EX.
+  // Finishes the stored assignment, if any. Requires QuotaLock::kAssignment in EX. Damaged
+  // directories stay pending, and make it fail with kErrorCorrupt after it has assigned the others.
   Task<Result<>> finish_assignment();
 
  private:
@@ -29,6 +30,10 @@ class ProjectAssigner {
 
   Task<> resume_assignments();
   Task<Result<>> lock_and_finish_assignment();
+  // Replaces `root` in the stored assignment by the damaged directories of its tree.
+  Task<Result<>> assign_pending_directory(InodeId root);
+  // Ignores a freed directory, and adds a damaged one to `damaged_directories_`.
+  Task<Result<>> defer_if_damaged(InodeId directory, Task<Result<>> task);
   Task<Result<>> assign_tree(InodeId root);
   Task<Result<>> assign_directory(ListedInode directory, std::vector<ListedInode>& subdirectories);
   // Returns the project of the directory's entries, or nothing if the walk does not enter it.
@@ -40,7 +45,8 @@ class ProjectAssigner {
   Volume& volume_;
   QuotaManager& quotas_;
   ProjectAssignment assignment_;
-  bool creates_project_ = false;  // Otherwise the tree joins the project of its parent.
+  std::set<InodeId> damaged_directories_;  // Those that the running call has found.
+  bool creates_project_ = false;           // Otherwise the tree joins the project of its parent.
   TaskScope tasks_{volume_.get_loop()};
 };
 

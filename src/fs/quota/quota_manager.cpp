@@ -17,10 +17,9 @@ constexpr Duration kMinMergePeriod = 1s;
 constexpr Duration kMergePeriodPerMember = 40ms;
 constexpr Duration kAdoptionTimeout = 20s;
 constexpr Duration kGrantTimeout = 2s;
-// A call starts no collection after this long, so that a queue of refused calls drains.
+// After this long, a call accepts the collections that other calls have started since its own
+// start, so that a queue of refused calls drains.
 constexpr Duration kCollectionTimeout = 5s;
-// The second collection reaches the nodes that were still answering that of another node.
-constexpr int kOrphanCollectionCount = 2;
 // After this many waits, a call keeps its reservations, so that recalls cannot starve it.
 constexpr int kMaxUnreservedWaitCount = 8;
 constexpr Duration kRetryInterval = 100ms;
@@ -260,13 +259,16 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
       continue;
     }
     previous_remainder = remainder;
-    if (collection_count++ == kOrphanCollectionCount || is_overdue) {
+    if (collection_count++ == kOrphanCollectionCount ||
+        (is_overdue && orphan_collection_times_[key].front() >= start_time)) {
       const bool lacks_record = is_available && !CO_TRY(co_await can_store_all_accounts());
       co_return make_error(lacks_record ? ENOSPC : EDQUOT);
     }
     count_probe("fs.quota_orphans_collected");
     ledger_.set_lock_state(key, /*is_held=*/false);  // No other call may take what is freed.
     CO_TRY(co_await run_collection(orphan_collection_));
+    auto& times = orphan_collection_times_[key];
+    times = {times.back(), now};
   }
 }
 

@@ -72,6 +72,9 @@ class QuotaManager : private LockHooks {
   QuotaLedger& get_ledger() { return ledger_; }
 
  private:
+  // The second collection reaches the nodes that were still answering that of another node.
+  static constexpr int kOrphanCollectionCount = 2;
+
   // Accounts that are merged together, and the result that their callers wait for.
   struct MergeBatch {
     std::set<QuotaKey> keys;
@@ -133,6 +136,8 @@ class QuotaManager : private LockHooks {
   Collection usage_collection_{QuotaLock::kUsage};
   Collection change_collection_{QuotaLock::kChanges};
   Collection orphan_collection_{QuotaLock::kOrphans};
+  // When the last collections for each account started, the oldest first.
+  std::map<QuotaKey, std::array<TimePoint, kOrphanCollectionCount>> orphan_collection_times_;
   std::set<QuotaKey> locking_keys_;
 
   std::shared_ptr<MergeBatch> next_batch_;
