@@ -26,7 +26,7 @@ add_layer(tools/disk_server rollfs_disk)
 add_layer(tools/bench rollfs_base nlohmann_json::nlohmann_json)
 add_layer(tools/bench/floor rollfs_daemon)
 add_layer(tools/history rollfs_bench)
-add_layer(tools/cluster rollfs_node)
+add_layer(tools/cluster rollfs_node rollfs_disk_server)
 add_layer(cli rollfs_cluster rollfs_daemon rollfs_disk_server rollfs_floor rollfs_fsck rollfs_history
           rollfs_monitor CLI11::CLI11 HEADERS <CLI/CLI.hpp> <nlohmann/json.hpp>)
 

@@ -6,11 +6,16 @@
 
 **Cause:** The freeze held only requests of the kernel.
 
-**Fix:** In part. Changing commands wait for the thaw, and are dropped if their client has exited by then. The schedule pauses.
-**A close still seals its file.** Holding the seal was rejected: an `open` for writing does not wait for the thaw, so it could
-reach a file that should be sealed. Holding the FLUSH was built (a6e02071) and undone: it does not show the access mode, so
-[readers waited](freeze_blocks_close_of_reader.md) too.
+**Fix:** Changing commands wait for the thaw, and are dropped if their client has exited by then. The schedule pauses.
 
-**Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout.
+A `close` returns at once, and its seal waits for the thaw. Meanwhile its node holds a lock of that file, which each `open` of a marked file for writing takes first,
+so no node can write a file that should be sealed. The lock has an existing type and a number that only the files of snapshots have, so the protocol is unchanged.
+A node of 1.3.0 does not take it: its writer leaves the file unsealed until its own close.
 
-**Test:** `regressions/backup/commands_wait_for_thaw.py`, and `known_issues/backup/commands_change_frozen_volume.py` for the seal.
+Holding the FLUSH was built first (a6e02071) and undone: it does not show the access mode, so [readers waited](freeze_blocks_close_of_reader.md) too.
+One lock for the whole volume was rejected, since a running `open` with `O_CREAT` could wait for it while the freeze waits for that call.
+
+**Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout. The `open` of an existing, unsealed file in a marked directory for writing
+takes one more lock (counted). A node that fails or rejoins during a freeze leaves its held files unsealed. The reclaim of orphans still continues.
+
+**Test:** `regressions/backup/commands_wait_for_thaw.py`, `commands_change_frozen_volume.py` and `open_overtakes_held_seal.py`.

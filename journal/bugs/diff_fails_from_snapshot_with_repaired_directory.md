@@ -6,9 +6,11 @@
 
 **Cause.** The repair restores only the live directory. The comparison of all files fails at the first record that `OLD` cannot read.
 
-**Fix.** None. The error now asks for a full backup, and `docs/scrub.md` no longer promises this diff. Treating the directory as replaced was considered, and not built: its old names are unknown,
-and the `text` and `rsync` formats must name each removed path. Such a diff would succeed and leave removed files in the backup. It needs the old names from the intact buckets, or a new kind of change.
+**Fix.** The comparison of all files treats each inode that `OLD` cannot read as replaced, and prints a notice. The old names below such a directory are unknown, so a backup must remove its whole copy first.
+The restic recipe does that, and the rsync recipe through [`--obsolete-list`](rsync_keeps_split_symlink_joined.md). Without that option, `--format rsync` still fails, since removed files would stay in the copy.
+So does a diff from a snapshot whose root directory is damaged.
 
-**Cost.** None.
+**Cost.** The increment has the whole tree of the directory.
 
-**Test.** `tests/scenarios/known_issues/repair/diff_fails_from_snapshot_with_repaired_directory.py` is an expected failure.
+**Test.** `tests/scenarios/regressions/damage/diff_fails_from_snapshot_with_repaired_directory.py`, `increment_follows_directory_repair.py`, and
+`RandomSnapshotDiffTest.PlanIncludesTheEffectsOfDamageAndItsRepair`, of which seeds 1 to 300 pass.

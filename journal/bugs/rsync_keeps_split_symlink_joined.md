@@ -7,8 +7,9 @@ the same rule, so do those of a FIFO or a device.
 
 **Cause:** rsync keeps an existing link with the right target, also with `--ignore-times`.
 
-**Fix:** None yet. Its list cannot both remove and create a path, so the recipe needs a step that removes such paths first.
+**Fix:** Its list cannot both remove and create a path, so `snapshot diff --obsolete-list` writes a second one, which the recipe removes first. It also has each directory that a file has replaced.
+A filter in the shell was rejected: it could remove a path through a symbolic link of the copy that the increment replaces by a directory.
 
-**Cost:** None.
+**Cost:** One more step in the recipe. The earlier recipe works as before, with this bug.
 
-**Test:** `known_issues/backup/rsync_keeps_split_symlink_joined.py`.
+**Test:** `regressions/backup/rsync_keeps_split_symlink_joined.py`, and `increments_equal_snapshots.py` for ten random increments.

@@ -6,8 +6,11 @@
 
 **Cause:** Each member holds its changes for a fixed 500 ms.
 
-**Fix:** None yet. A longer hold needs a change of the protocol.
+**Fix:** If the two steps before the hold show slow links, the creator repeats the Hold request every 100 ms, and each one extends the hold. One that finds the hold expired fails, so a last one
+after all members have entered the epoch replaces the creator's own timing as the proof. No message changes. Release 1.3.0 refuses a repeated step, so beside it such an attempt fails as before.
 
-**Cost:** None.
+A longer fixed hold was rejected: each member that stops answering would stall all changes for that long, on fast links too.
 
-**Test:** `known_issues/backup/slow_links_prevent_snapshots.py`.
+**Cost:** None on fast links. On slow ones, changes wait for three round trips, and after a failure for up to 10.5 s.
+
+**Test:** `regressions/backup/slow_links_prevent_snapshots.py`, and `SnapshotCreationTest.RenewsTheHoldsOnSlowLinks` and `.RetriesAfterAGapBetweenRenewals`.

@@ -42,12 +42,7 @@ Result<> run_action(const CommandAction& action) {
   }
 }
 
-}  // namespace
-}  // namespace rollfs
-
-int main(int argument_count, char** arguments) {
-  using namespace rollfs;
-
+int run_command_line(int argument_count, char** arguments) {
   // Each mount has a worker, which is spared the memory of the parser.
   if (argument_count == 5 && arguments[1] == kWorkerSubcommand) {
     run_worker(parse_integer<dev_t>(arguments[2]).value_or(0), arguments[3],
@@ -104,4 +99,16 @@ int main(int argument_count, char** arguments) {
     return 1;
   }
   return 0;
+}
+
+}  // namespace
+}  // namespace rollfs
+
+int main(int argument_count, char** arguments) {
+  const int exit_status = rollfs::run_command_line(argument_count, arguments);
+  if (exit_status == 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    std::fputs("rollfs: cannot write to standard output\n", stderr);
+    return 1;
+  }
+  return exit_status;
 }

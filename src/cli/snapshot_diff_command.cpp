@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "base/escape.h"
 #include "cli/disk_task.h"
 #include "fs/damage_report.h"
@@ -20,6 +22,7 @@ struct DiffArguments {
   std::string old_name;
   std::string new_name;
   std::string format = "text";
+  std::string obsolete_list_path;
   bool prints_json = false;
 };
 
@@ -95,6 +98,37 @@ std::string format_json(const std::vector<PathChange>& changes) {
   return Json{{"changes", std::move(list)}}.dump(2) + "\n";
 }
 
+std::string join_paths(const std::set<std::string>& paths) {
+  std::string text;
+  for (const std::string& path : paths) {
+    // rsync takes a leading '#' or ';' for a comment, even with --from0.
+    text += fmt::format("{}{}{}", path == "." ? "" : "./", path, '\0');
+  }
+  return text;
+}
+
+// A parent precedes its entries, so no removal passes through a symbolic link of the copy.
+Result<> write_obsolete_list(const BackupPlan& plan, const std::string& list_path) {
+  std::set<std::string> paths = plan.replaced_paths;
+  paths.insert(plan.replaced_special_paths.begin(), plan.replaced_special_paths.end());
+  std::ofstream list(list_path, std::ios::binary);
+  list << join_paths(paths);
+  list.close();
+  return list ? Result<>() : make_system_error("cannot write '{}'", list_path);
+}
+
+Result<> report_damaged_paths(const SnapshotDiff& diff, const DiffArguments& arguments) {
+  for (const std::string& path : diff.damaged_paths) {
+    fmt::print(stderr, "{} is damaged in '{}', so it counts as replaced\n",
+               escape_control_characters(path), arguments.old_name);
+  }
+  if (!diff.damaged_paths.empty() && arguments.format == "rsync" &&
+      arguments.obsolete_list_path.empty()) {
+    return make_error(EIO, "rsync would keep its removed files; pass --obsolete-list FILE");
+  }
+  return {};
+}
+
 std::string format_path_list(const BackupPlan& plan, std::string_view format) {
   std::set<std::string> paths = format == "restic" ? plan.leaf_paths : plan.removed_paths;
   if (format == "rsync") {
@@ -108,12 +142,7 @@ std::string format_path_list(const BackupPlan& plan, std::string_view format) {
   if (format != "rsync") {  // restic refuses to back up an empty top directory.
     paths.erase(".");
   }
-  std::string text;
-  for (const std::string& path : paths) {
-    // rsync takes a leading '#' or ';' for a comment, even with --from0.
-    text += fmt::format("{}{}{}", path == "." ? "" : "./", path, '\0');
-  }
-  return text;
+  return join_paths(paths);
 }
 
 Task<Result<>> compute_diff(const DiffQuery& query, SnapshotDiff& diff, Environment environment,
@@ -123,6 +152,9 @@ Task<Result<>> compute_diff(const DiffQuery& query, SnapshotDiff& diff, Environm
 }
 
 Result<> run_diff(const DiffArguments& arguments) {
+  if (!arguments.obsolete_list_path.empty() && arguments.format != "rsync") {
+    return make_error(EINVAL, "--obsolete-list needs --format rsync");
+  }
   const DiffQuery query = TRY(request_query(arguments));
   const std::string disk_location = TRY(resolve_disk(arguments.mountpoint));
   SnapshotDiff diff;
@@ -140,11 +172,15 @@ Result<> run_diff(const DiffArguments& arguments) {
                "compared all files, since the list of changes since '{}' is inconsistent: {}\n",
                arguments.old_name, diff.inconsistency->to_string());
   }
+  TRY(report_damaged_paths(diff, arguments));
+  if (!arguments.obsolete_list_path.empty()) {
+    TRY(write_obsolete_list(diff.backup, arguments.obsolete_list_path));
+  }
 
   const auto format_changes = arguments.prints_json ? format_json : format_text;
   const std::string text = query.backup_tool ? format_path_list(diff.backup, arguments.format)
                                              : format_changes(diff.changes);
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
     return make_system_error("cannot write to standard output");
   }
   return {};
@@ -167,10 +203,17 @@ void add_snapshot_diff_command(CLI::App& snapshot_command, CommandAction& action
                        "before that backup is restored")
           ->check(CLI::IsMember({"text", "rsync", "restic", "obsolete"}))
           ->capture_default_str();
+  command
+      ->add_option(
+          "--obsolete-list", arguments->obsolete_list_path,
+          "With --format rsync: writes the paths to remove from the copy before rsync runs")
+      ->type_name("FILE");
   command->add_flag("--json", arguments->prints_json, "Print JSON")->excludes(format);
   command->footer(
       "Example:\n"
-      "  rollfs snapshot diff /mnt/farm monday tuesday --format rsync > changes\n"
+      "  rollfs snapshot diff /mnt/farm monday tuesday --format rsync --obsolete-list old > "
+      "changes\n"
+      "  (cd /backup/farm && xargs -0r rm -rf) < old\n"
       "  rsync -aHAXI -@-1 --from0 --files-from=changes --delete-missing-args --force \\\n"
       "      /mnt/farm/.snapshots/tuesday/ /backup/farm/");
   bind_action(*command, action, run_diff, arguments);

@@ -113,6 +113,12 @@ Duration Freezer::get_remaining_time() const {
   return deadline_ ? std::max(*deadline_ - loop_.get_time(), Duration{}) : Duration{};
 }
 
+// The kernel gets a page despite the freeze if it needs that to change its cached size, or for a
+// copy such as sendfile(). A store can then reach the page, and its write-back cannot wait.
+bool Freezer::has_passed_stores() const {
+  return is_flushed_ && session_.get_statistics().get_write_back_count() != write_back_count_;
+}
+
 Task<Result<Json>> Freezer::answer_freeze(Json query) {
   const auto timeout_ms = CO_TRY(get_control_argument<uint64_t>(query, "timeout_ms"));
   ++command_count_;
@@ -143,7 +149,8 @@ Task<Result<Json>> Freezer::answer_thaw(Json query) {
 Task<Result<Json>> Freezer::answer_state(Json /*query*/) {
   co_return Json{{"is_frozen", is_flushed_},
                  {"remaining_ms", get_remaining_time() / 1ms},
-                 {"was_interrupted", was_interrupted_},
+                 {"was_interrupted", was_interrupted_ || has_passed_stores()},
+                 {"has_passed_stores", has_passed_stores()},
                  {"jobs", jobs_}};
 }
 
@@ -186,10 +193,14 @@ Task<> Freezer::flush_changes() {
   while (running_change_count_ > 0) {
     co_await change_ended_.wait();
   }
-  co_await session_.drain_changes();
-  while (!co_await node_.flush_data()) {  // The node is rejoining.
-    co_await sleep_for(loop_, kFlushRetryDelay);
-  }
+  const RequestStatistics& statistics = session_.get_statistics();
+  do {
+    co_await session_.drain_changes();
+    write_back_count_ = statistics.get_write_back_count();
+    while (!co_await node_.flush_data()) {  // The node is rejoining.
+      co_await sleep_for(loop_, kFlushRetryDelay);
+    }
+  } while (write_back_count_ != statistics.get_write_back_count());
   is_flushed_ = true;
 }
 
@@ -212,6 +223,7 @@ void Freezer::update_policy() {
   }
   incarnation->get_filesystem().get_snapshots().set_maintenance_enabled(
       !is_active() && thawed_policy_ == ChangePolicy::kStart);
+  incarnation->get_filesystem().set_seals_held(must_wait);
   if (must_wait) {
     thaw_wait_.emplace(incarnation->get_locks().get_wait_ledger().add_remote_wait());
   }

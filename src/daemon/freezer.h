@@ -29,6 +29,7 @@ class Freezer {
   // Repeats the query until it is answered. Fails if no other node can know the state.
   Task<Result<Json>> query_coordinator();
 
+  [[nodiscard]] bool has_passed_stores() const;
   // Also moves the deadline of a running freeze, but only to a later time.
   Result<> start_freeze(uint64_t timeout_ms);
   void cancel_freeze();
@@ -47,6 +48,7 @@ class Freezer {
   // A held call can block an invalidation that another node awaits.
   std::optional<WaitLedger::Entry> thaw_wait_;
   bool is_flushed_ = false;
+  uint64_t write_back_count_ = 0;  // Of the session, when it had flushed the writable pages.
   // Since the last thaw, a freeze has timed out.
   bool was_interrupted_ = false;
   // Those of the last freezes, in order. An entry is empty once its own job has thawed.

@@ -8,6 +8,7 @@
 #include "fs/operations/lost_descendants.h"
 #include "fs/operations/rename_operations.h"
 #include "fs/operations/seal_operations.h"
+#include "fs/operations/temporary_file_epoch.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/cache_budget.h"
 #include "fs/quota/quota_service.h"
@@ -138,6 +139,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> stop() override {
     is_running_ = false;
     quota_service_.stop();
+    seals_.set_held(false);
     co_await seals_.wait_for_seals();
     snapshots_.stop();
     co_await scrubber_.stop();
@@ -177,6 +179,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     volume_.durability = options.durability;
     budget_.set_cache_size(options.cache_size);
   }
+
+  void set_seals_held(bool is_held) override { seals_.set_held(is_held); }
 
   Task<Result<>> commit_deferred_writes() override {
     return files_.get_deferred_writes().commit_all_files();
@@ -542,7 +546,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return interrupted_calls_.finish_link(receipt->inode);
     }
     return deferred_creations_.delay_failure(
-        link_file(services_, id, parent, name, std::move(check), receipt, std::move(check_source)));
+        and_then(move_to_current_epoch(services_, id), [=, this] {
+          return link_file(services_, id, parent, name, check, receipt, check_source);
+        }));
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,

@@ -85,6 +85,9 @@ class ClusterFilesystem : public Filesystem {
   // Applies `cache_size` and `durability`.
   virtual void set_options(const FilesystemOptions& options) = 0;
 
+  // While true, no close seals its file. An open of such a file for writing waits for the seal.
+  virtual void set_seals_held(bool is_held) = 0;
+
   // Commits the deferred changes, and removes their write intents.
   virtual Task<Result<>> commit_deferred_writes() = 0;
   // Also writes the data that exists only in the cache, and trims the log. Calls may continue

@@ -86,7 +86,7 @@ void mark_lost_data(const CheckContext& context, InodeContents& contents, uint64
   fields.write_intent = 0;  // Its mount could withdraw it, and with it the mark.
   ++fields.data_version;
   contents.corrections.push_back(
-      fmt::format("lost data, so reads from offset {} fail until it is rewritten: {}", offset,
+      fmt::format("lost data, so reads from offset {} fail until it is truncated: {}", offset,
                   damage.to_string()));
 }
 

@@ -27,8 +27,9 @@ class ChangeFinder {
             return records_.insert(entry.inode.number).second;
           }));
     }
-    CO_TRY(co_await run_for_each(loop_, records_,
-                                 std::bind_front(&ChangeFinder::compare_record, this)));
+    const auto compare =
+        compares_all_ ? &ChangeFinder::read_and_compare_inode : &ChangeFinder::compare_record;
+    CO_TRY(co_await run_for_each(loop_, records_, std::bind_front(compare, this)));
     CO_TRY(co_await run_for_each(loop_, bucket_owners_,
                                  std::bind_front(&ChangeFinder::check_bucket_owner, this)));
     std::erase_if(directories_, [this](RecordNumber number) { return unlinked_.contains(number); });
@@ -40,7 +41,9 @@ class ChangeFinder {
     }));
     std::set<RecordNumber> old_inodes;
     for (const auto& [name, entry] : changes_.removed_entries) {
-      old_inodes.insert(entry.inode.number);
+      if (!is_damaged(entry.inode.number)) {
+        old_inodes.insert(entry.inode.number);
+      }
     }
     CO_TRY(co_await add_subtrees(new_tree_, changes_.added_entries, [&](RecordNumber number) {
       return !old_inodes.contains(number);
@@ -49,6 +52,22 @@ class ChangeFinder {
   }
 
  private:
+  // Such an inode counts as replaced, since its old state is unknown.
+  [[nodiscard]] bool is_damaged(RecordNumber number) const {
+    return old_tree_.get_damaged_inodes().contains(number);
+  }
+
+  Task<Result<>> read_and_compare_inode(RecordNumber number) {
+    if (is_damaged(number)) {
+      co_return {};
+    }
+    const Result<InodeFields> before = co_await old_tree_.read_inode(number);
+    if (!before) {
+      co_return old_tree_.record_damage(number, before.error());
+    }
+    co_return co_await compare_inode(number, *before);
+  }
+
   // No record is reused while a snapshot has it.
   Task<Result<>> compare_record(RecordNumber number) {
     const Metadata before = CO_TRY(co_await old_tree_.read_record(number));
@@ -113,7 +132,7 @@ class ChangeFinder {
     }
     for (const BucketEntry& entry : new_entries) {
       if (const auto old = removed.find({number, entry.name});
-          old != removed.end() && old->second == entry) {
+          old != removed.end() && old->second == entry && !is_damaged(entry.inode.number)) {
         removed.erase(old);
       } else {
         added[{number, entry.name}] = entry;

@@ -44,7 +44,11 @@ class PathResolver {
 
     std::multimap<InodeId, PathChange> removals;
     for (const auto& [name, entry] : changes_.removed_entries) {
-      removals.emplace(entry.inode,
+      const bool is_damaged = old_tree_.get_damaged_inodes().contains(entry.inode.number);
+      if (is_damaged) {
+        damaged_paths_.insert(old_tree_.get_path(name));
+      }
+      removals.emplace(is_damaged ? InodeId() : entry.inode,
                        PathChange{old_tree_.get_path(name), ChangeKind::kRemoved, entry.file_type});
     }
     std::vector<PathChange> changes;
@@ -68,7 +72,8 @@ class PathResolver {
     co_return changes;
   }
 
-  // Follows list_changes().
+  // These two follow list_changes().
+  [[nodiscard]] const std::set<std::string>& get_damaged_paths() const { return damaged_paths_; }
   Task<Result<BackupPlan>> plan_backup(BackupTool tool) {
     while (true) {
       CO_TRY(co_await plan_copies(tool));
@@ -108,8 +113,11 @@ class PathResolver {
       const std::string parent = get_parent_path(path);
       if (is_copied_directory(path)) {
         plan_.replaced_paths.insert(path);
-      } else if (!plan_.copied_paths.contains(path) &&
-                 (!old_paths.contains(parent) || is_copied_directory(parent))) {
+      } else if (plan_.copied_paths.contains(path)) {
+        if (!S_ISREG(file_type)) {
+          plan_.replaced_special_paths.insert(path);
+        }
+      } else if (!old_paths.contains(parent) || is_copied_directory(parent)) {
         plan_.removed_paths.insert(path);
       }
     }
@@ -171,6 +179,11 @@ class PathResolver {
       inodes[number] = S_IFDIR;
     }
     std::set<RecordNumber> unnamed_inodes = moved_files_;
+    if (!damaged_paths_.empty()) {  // An added name can have been in a damaged directory.
+      for (const auto& [number, file_type] : inodes) {
+        unnamed_inodes.insert(number);
+      }
+    }
     const auto add_entry = [&](RecordNumber directory, const BucketEntry& entry) {
       new_tree_.add_name(directory, entry);
       inodes[entry.inode.number] = entry.file_type;
@@ -237,6 +250,7 @@ class PathResolver {
   SnapshotChanges changes_;
   std::set<RecordNumber> moved_directories_;
   std::set<RecordNumber> moved_files_;
+  std::set<std::string> damaged_paths_;
   std::set<RecordNumber>
       recreated_directories_;              // Unmoved, but with stale attributes in a restore.
   std::set<RecordNumber> created_inodes_;  // By a restore of `plan_`, except the modified files.
@@ -246,11 +260,15 @@ class PathResolver {
 Task<Result<SnapshotDiff>> compare_trees(const CheckContext& context, DiffQuery query) {
   SnapshotTree old_tree(context, query.old_snapshot);
   SnapshotTree new_tree(context, query.new_snapshot);
+  if (!query.changed_records) {
+    old_tree.tolerate_damage();
+  }
   SnapshotChanges changes = CO_TRY(co_await find_changes(
       context.loop, context.superblock, old_tree, new_tree, std::move(query.changed_records)));
   PathResolver resolver(context.loop, old_tree, new_tree, std::move(changes));
   SnapshotDiff diff;
   diff.changes = CO_TRY(co_await resolver.list_changes());
+  diff.damaged_paths = resolver.get_damaged_paths();
   if (query.backup_tool) {
     diff.backup = CO_TRY(co_await resolver.plan_backup(*query.backup_tool));
   }
@@ -261,8 +279,7 @@ Task<Result<>> store_diff(EventLoop& loop, DiffQuery query, SnapshotDiff& diff, 
                           const Superblock& superblock, const View& /*view*/) {
   const CheckContext context(loop, disk, superblock, {});
   Result<SnapshotDiff> result = co_await compare_trees(context, query);
-  const int code = result ? 0 : result.error().code;
-  if (!query.changed_records || (code != ESTALE && code != kErrorCorrupt && code != kErrorMedium)) {
+  if (result || !query.changed_records || !is_snapshot_damage(result.error())) {
     diff = CO_TRY(std::move(result));
     co_return {};
   }

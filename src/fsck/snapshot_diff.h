@@ -41,6 +41,9 @@ struct BackupPlan {
   std::map<std::string, uint32_t> copied_paths;
   // The copied directories whose old path must be removed first. Their whole trees are copied.
   std::set<std::string> replaced_paths;
+  // The other copied paths that have had another inode, which was no regular file. rsync
+  // would keep an equal symbolic link or special file with its old hard links.
+  std::set<std::string> replaced_special_paths;
   // Files and empty directories. With their ancestors, they include `copied_paths`.
   std::set<std::string> leaf_paths;
 };
@@ -48,6 +51,8 @@ struct BackupPlan {
 struct SnapshotDiff {
   std::vector<PathChange> changes;  // Sorted.
   BackupPlan backup;
+  // Unreadable in the old snapshot. Each is listed as removed and, if it still exists, as added.
+  std::set<std::string> damaged_paths;
   std::optional<Error> inconsistency;  // Why all records were compared despite `changed_records`.
 };
 

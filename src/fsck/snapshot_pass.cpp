@@ -20,6 +20,10 @@ class RetentionCheck {
     }
     std::ranges::sort(entries_, {}, get_key);
     claim_units(contents);
+    // The live records of a group that was not scanned would pass for lost or unretained ones.
+    if (!std::ranges::all_of(context_.groups, &GroupState::is_scanned)) {
+      co_return {};
+    }
     check_copies(contents);
     for (const auto& [number, epochs] : contents.records) {
       check_retention(SlotEntryKind::kRetainedRecord, number, {number, 1}, epochs);

@@ -104,11 +104,28 @@ Task<Result<std::vector<BucketEntry>>> SnapshotTree::read_entries(
   co_return entries;
 }
 
+Result<> SnapshotTree::record_damage(RecordNumber number, const Error& error) const {
+  if (!tolerates_damage_ || number == kRootInode.number || !is_snapshot_damage(error)) {
+    return Failure(error);
+  }
+  damaged_inodes_.insert(number);
+  return {};
+}
+
 Task<Result<>> SnapshotTree::visit_directory(RecordNumber number, const EntryVisitor& visit_entry,
                                              std::set<RecordNumber>& subdirectories) const {
-  SnapshotDirectory directory = CO_TRY(co_await read_directory(number));
-  const auto entries = CO_TRY(co_await read_entries(std::move(directory.buckets)));
-  for (const BucketEntry& entry : entries) {
+  if (damaged_inodes_.contains(number)) {
+    co_return {};
+  }
+  Result<SnapshotDirectory> directory = co_await read_directory(number);
+  if (!directory) {
+    co_return record_damage(number, directory.error());
+  }
+  const auto entries = co_await read_entries(std::move(directory->buckets));
+  if (!entries) {
+    co_return record_damage(number, entries.error());
+  }
+  for (const BucketEntry& entry : *entries) {
     if (visit_entry(number, entry) && S_ISDIR(entry.file_type)) {
       subdirectories.insert(entry.inode.number);
     }

@@ -20,6 +20,11 @@ Task<Result<>> run_for_each(EventLoop& loop, const Items& items, Function start_
   co_return {};
 }
 
+// A snapshot lacks a record once a repair has replaced it.
+inline bool is_snapshot_damage(const Error& error) {
+  return error.code == ESTALE || error.code == kErrorCorrupt || error.code == kErrorMedium;
+}
+
 struct SnapshotName {
   RecordNumber directory = 0;
   std::string text;
@@ -54,6 +59,12 @@ class SnapshotTree {
   [[nodiscard]] Task<Result<>> walk_directories(std::set<RecordNumber> directories,
                                                 EntryVisitor visit_entry) const;
 
+  // From now on, a walk records each damaged directory but the root, and treats it as empty.
+  void tolerate_damage() { tolerates_damage_ = true; }
+  // Records `error` of a read of inode `number` if that is tolerated, and otherwise returns it.
+  [[nodiscard]] Result<> record_damage(RecordNumber number, const Error& error) const;
+  [[nodiscard]] const std::set<RecordNumber>& get_damaged_inodes() const { return damaged_inodes_; }
+
   // Saves find_names() a search.
   void add_name(RecordNumber directory, const BucketEntry& entry) {
     names_[entry.inode.number].insert({directory, entry.name});
@@ -83,6 +94,8 @@ class SnapshotTree {
 
   const CheckContext& context_;
   Epoch snapshot_;
+  bool tolerates_damage_ = false;
+  mutable std::set<RecordNumber> damaged_inodes_;
   std::map<RecordNumber, std::set<SnapshotName>> names_;
 };
 

@@ -59,6 +59,10 @@ Result<> thaw_members(const std::filesystem::path& mountpoint, const std::string
                       names);
   }
   for (const auto& [slot, answer] : answers) {
+    if (answer.value("has_passed_stores", false)) {
+      return make_error(EIO, "node {} has written stores to a shared mapping during the freeze",
+                        slot);
+    }
     if (answer.value("was_interrupted", false)) {  // Release 1.2.0 lacks the field.
       return make_error(
           ETIME, "node {} reports that, since the previous thaw, a freeze was interrupted", slot);

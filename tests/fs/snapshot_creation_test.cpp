@@ -166,6 +166,25 @@ TEST_F(SnapshotCreationTest, RetriesWithANewNumberAfterAHoldHasExpired) {
   }
 }
 
+TEST_F(SnapshotCreationTest, RenewsTheHoldsOnSlowLinks) {
+  start_cluster({.mount = {.network_delay = 125ms}});
+  cluster_->advance_clock(30s);  // Until its links are open, a new member is unreachable.
+  const SnapshotCreation creation = require_value(run_creation(0, "first"));
+  EXPECT_EQ(creation.attempt_count, 1);
+  EXPECT_GT(creation.hold_duration, 450ms);
+}
+
+TEST_F(SnapshotCreationTest, RetriesAfterAGapBetweenRenewals) {
+  start_cluster({.mount = {.network_delay = 125ms}});
+  cluster_->advance_clock(30s);  // Until its links are open, a new member is unreachable.
+  PendingCall creation(get_node(0), create_snapshot(get_node(0), "first"));
+  wait_for_probe("fs.snapshot_epoch_entered", 3);
+  get_node(1).set_paused(true);
+  cluster_->advance_clock(550ms);
+  get_node(1).set_paused(false);
+  EXPECT_GT(require_value(creation.wait_for_result()).attempt_count, 1);
+}
+
 TEST_F(SnapshotCreationTest, CoordinatorRemovesTheSnapshotOfADeadCreator) {
   const InodeId file = create_written_file(1);
   const PendingCall creation(get_node(0), create_snapshot(get_node(0), "first"));

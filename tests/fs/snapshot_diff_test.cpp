@@ -30,14 +30,15 @@ void remove_subtree(TreeImage& tree, const std::string& path) {
 // As rsync does, gives each copied file a new inode, which only the copied links share. As restic
 // does, removes no extended attribute from a directory below the top one.
 TreeImage apply_plan(const BackupPlan& plan, TreeImage copy, const TreeImage& source,
-                     BackupTool tool) {
+                     BackupTool tool, bool uses_obsolete_list = false) {
   for (const std::string& path : plan.removed_paths) {
     EXPECT_TRUE(copy.contains(path) && !source.contains(path)) << path;
     remove_subtree(copy, path);
   }
   for (const std::string& path : plan.replaced_paths) {
     EXPECT_TRUE(S_ISDIR(plan.copied_paths.at(path))) << path;
-    if (tool == BackupTool::kRestic || !S_ISDIR(copy.at(path).attributes.mode)) {
+    if (tool == BackupTool::kRestic || uses_obsolete_list ||
+        !S_ISDIR(copy.at(path).attributes.mode)) {
       remove_subtree(copy, path);  // rsync replaces only a file.
     }
   }
@@ -160,9 +161,60 @@ TEST_P(RandomSnapshotDiffTest, PlanTurnsTheOldTreeIntoTheNewOne) {
         EXPECT_TRUE(to_restorable_state(apply_plan(diff.backup, old_tree, new_tree, tool)) ==
                     to_restorable_state(new_tree))
             << old_name << " to " << new_name;
+        EXPECT_TRUE(to_restorable_state(apply_plan(diff.backup, old_tree, new_tree, tool, true)) ==
+                    to_restorable_state(new_tree));
         EXPECT_FALSE(diff.inconsistency);
         EXPECT_EQ(diff.changes, run_diff(epochs[old_name], epochs[new_name], false).changes);
       }
+    }
+  }
+}
+
+// Records of files and of shared and other directories are damaged after the first backup.
+TEST_P(RandomSnapshotDiffTest, PlanIncludesTheEffectsOfDamageAndItsRepair) {
+  start_cluster({.seed = GetParam(), .disk = {.size = 256 * kMiB}});
+  create_files("/shared", 3, "data");
+  share_directory("/shared");
+  change_tree(80);
+  const Epoch old_snapshot = record_snapshot("old");
+  change_tree(generate_below(15));
+  const bool is_online = GetParam() % 2 == 0;
+  std::vector<RecordNumber> records;
+  for (const auto& [path, file] : require_value(read_tree(0, "/"))) {
+    const InodeId id = file.attributes.id;
+    if (path != "." && S_ISDIR(file.attributes.mode)) {
+      records.insert(records.end(), {id.number, read_inode_record(id).fields.index_record});
+      std::ranges::transform(read_leaf_extents(read_directory_index(id).root, TreeKind::kDirectory),
+                             std::back_inserter(records), &Extent::value);
+    } else if (path != "." && !is_online) {  // A scrub leaves the name of a lost file.
+      records.push_back(id.number);
+    }
+  }
+  ASSERT_OK(cluster_->stop_all_nodes());
+  expects_clean_volume_ = false;
+  for (uint64_t count = 1 + generate_below(3); count > 0; --count) {
+    const RecordNumber number = records.at(generate_below(records.size()));
+    flip_bit(cluster_->get_superblock().get_record_offset(number) + kEnvelopeSize + count);
+  }
+  if (!is_online) {
+    run_repair();
+  }
+  ASSERT_OK(cluster_->start_all_nodes());
+  if (is_online) {
+    run_repairing_scrub();
+  }
+  change_tree(generate_below(15));
+  const Epoch new_snapshot = record_snapshot("new");
+  // The command compares all records if it gets no list.
+  const Result<std::vector<RecordNumber>> listed = get_node(1).run_task(
+      get_filesystem(1).get_snapshots().list_changed_records(old_snapshot, new_snapshot));
+  for (const BackupTool tool : {BackupTool::kRsync, BackupTool::kRestic}) {
+    for (const auto& list : std::array<decltype(DiffQuery::changed_records), 2>{
+             listed ? std::optional(*listed) : std::nullopt}) {
+      const SnapshotDiff diff = run_query({old_snapshot, new_snapshot, list, tool});
+      const TreeImage copy = apply_plan(diff.backup, images_["old"], images_["new"], tool, true);
+      EXPECT_TRUE(to_restorable_state(copy) == to_restorable_state(images_["new"]))
+          << "has_list=" << list.has_value();
     }
   }
 }

@@ -71,17 +71,6 @@ class SnapshotFsckTest : public SnapshotTreeFixture {
     return offsets;
   }
 
-  ScrubState run_scrub() {
-    Scrubber& scrubber = get_filesystem(0).get_scrubber();
-    require_value(get_node(0).run_task(scrubber.start_scrub({.repairs = true})));
-    const auto read_state = [&] {
-      return require_value(get_node(0).run_task(scrubber.read_state()));
-    };
-    EXPECT_TRUE(
-        cluster_->wait_until([&] { return read_state().phase == ScrubPhase::kFinished; }, 60s));
-    return read_state();
-  }
-
   RepairReport repair_and_start() {
     RepairReport report = run_repair();
     EXPECT_TRUE(report.after.is_clean()) << report.to_string();
@@ -108,6 +97,19 @@ TEST_F(SnapshotFsckTest, CountsWhatSnapshotsRetain) {
   EXPECT_EQ(report.snapshot_count, 1);
   EXPECT_EQ(report.retained_block_count, 101);
   EXPECT_EQ(report.file_count, 2);
+}
+
+TEST_F(SnapshotFsckTest, DamagedBitmapDamagesNoSnapshot) {
+  overwrite_file();
+  const Superblock& superblock = cluster_->get_superblock();
+  ASSERT_OK(cluster_->stop_all_nodes());
+  for (GroupIndex group = 0; group < superblock.group_count; ++group) {
+    flip_bit(superblock.get_bitmap_offset(group, UnitKind::kRecord, 0) + kEnvelopeSize);
+  }
+  const RepairReport report = repair_and_start();
+  EXPECT_FALSE(report.before.is_clean());
+  EXPECT_THAT(report.before.damaged_snapshots, testing::IsEmpty()) << report.to_string();
+  expect_intact_snapshots(1);
 }
 
 TEST_F(SnapshotFsckTest, RebuildsLostDeadLists) {
@@ -194,7 +196,7 @@ TEST_F(SnapshotFsckTest, RestoresTheTableAfterAMemberHasReplacedRecord0) {
   // This takes the lock from node 0, whose scrub would restore the table from its cache.
   ASSERT_OK(get_node(1).run_task(get_filesystem(1).get_damage_monitor().end_repairs({})));
   for (int round = 0; round < 2; ++round) {
-    run_scrub();
+    run_repairing_scrub();
     EXPECT_EQ(get_filesystem(0).get_damage_monitor().get_entries().size(), 1);
   }
   ASSERT_OK(cluster_->stop_all_nodes());
@@ -233,7 +235,7 @@ TEST_F(SnapshotFsckTest, OnlineToolsPreserveAndIgnoreSnapshots) {
   wait_for_cleanup();
   SimulatedNode& node = get_node(0);
   ClusterFilesystem& filesystem = get_filesystem(0);
-  EXPECT_EQ(run_scrub().repair_count, 0);
+  EXPECT_EQ(run_repairing_scrub().repair_count, 0);
   for (TrimProgress progress{0, 1}; progress.position < progress.end_position;) {
     progress = require_value(node.run_task(filesystem.get_trimmer().trim_from(progress.position)));
   }
@@ -263,7 +265,7 @@ TEST_F(SnapshotFsckTest, OnlineRepairOfADirectoryShowsInNoEarlierSnapshot) {
   ASSERT_OK(cluster_->stop_all_nodes());
   damage_record(read_directory_index(id).root.extents.at(0).value);
   ASSERT_OK(cluster_->start_all_nodes());
-  EXPECT_EQ(run_scrub().repair_count, 1);
+  EXPECT_EQ(run_repairing_scrub().repair_count, 1);
   EXPECT_EQ(require_value(get_node(1).list_directory("/directory")).size(), 3);
   // The damaged bucket had the only link to its copy.
   EXPECT_EQ(get_error_code(get_node(1).list_directory("/.snapshots/old/directory")), kErrorCorrupt);

@@ -214,6 +214,17 @@ std::unique_ptr<BlockDevice> SnapshotTreeFixture::open_disk() {
       process, open_block_device(process.get_environment(), cluster_->get_disk().get_url(), {})));
 }
 
+ScrubState SnapshotTreeFixture::run_repairing_scrub() {
+  Scrubber& scrubber = get_filesystem(0).get_scrubber();
+  require_value(get_node(0).run_task(scrubber.start_scrub({.repairs = true})));
+  const auto read_state = [&] {
+    return require_value(get_node(0).run_task(scrubber.read_state()));
+  };
+  EXPECT_TRUE(
+      cluster_->wait_until([&] { return read_state().phase == ScrubPhase::kFinished; }, 60s));
+  return read_state();
+}
+
 RepairReport SnapshotTreeFixture::run_repair() {
   SimulatedProcess& process = cluster_->get_tool_process();
   const std::unique_ptr<BlockDevice> disk = open_disk();

@@ -1,6 +1,7 @@
 // The fixture of the tests that compare snapshots with the tree that they were taken of.
 #pragma once
 
+#include "fs/damage/scrubber.h"
 #include "fs/damage_fixture.h"
 #include "fsck/repair.h"
 #include "node/incarnation.h"
@@ -51,6 +52,7 @@ class SnapshotTreeFixture : public DamagedVolumeTest {
   std::unique_ptr<BlockDevice> open_disk();
   // Requires that no node runs.
   RepairReport run_repair();
+  ScrubState run_repairing_scrub();
 
   std::map<std::string, TreeImage> images_;  // By the name of the snapshot.
 

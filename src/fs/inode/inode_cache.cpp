@@ -106,7 +106,7 @@ Result<> Inode::check_readable(uint64_t end_offset) const {
   if (const std::optional<uint64_t> offset = get_lost_offset(); offset && end_offset > *offset) {
     return make_error(EIO,
                       "inode {} may have lost the data from offset {} in the failure of a node or "
-                      "to damage; write it again, or accept its content with `sync FILE`",
+                      "to damage; truncate it, or accept its content with `sync FILE`",
                       number_, *offset);
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "dlm/lock_watch.h"
+#include "fs/inode/seal_state.h"
 
 namespace rollfs {
 namespace {
@@ -46,7 +47,17 @@ UseExclusion::UseExclusion(Volume& volume, InodeCache& inodes, ReferenceTable& r
 Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
   LockGuard inode_guard =
       CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
-  const InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
+  InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
+  if (use == ExclusiveUse::kWrite && fields.seals_on_close) {
+    inode_guard = {};  // A held seal needs it.
+    {
+      const LockGuard seal_guard =
+          CO_TRY(co_await volume_.locks.acquire(make_seal_lock_name(id), LockMode::kProtectedRead));
+    }
+    inode_guard =
+        CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
+    fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
+  }
   co_await volume_.locks.get_ranges().register_lock(make_lock_name(LockType::kInode, id.number));
   const WatcherList inode_watchers = inode_guard.get_watchers();
   if (use == ExclusiveUse::kExecute) {

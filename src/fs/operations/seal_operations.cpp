@@ -1,6 +1,7 @@
 #include "fs/operations/seal_operations.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "fs/inode/seal_state.h"
 #include "runtime/continuation.h"
 
@@ -84,13 +85,43 @@ void SealOperations::start_sealing(InodeId id) {
   if (cached ? !cached->get_fields().seals_on_close : !is_candidate) {
     return;
   }
-  tasks_.spawn_inline(then(seal_closed_file(id), [id](const Result<>& result) {
-    // After ETXTBSY, the close of the other writer seals the file.
-    if (!result && result.error().code != ETXTBSY && result.error().code != ESTALE) {
-      log_warning("cannot seal inode {} at its close: {}", id.number, result.error().to_string());
+  Task<Result<>> sealing = is_held_ ? seal_after_hold(id) : seal_closed_file(id);
+  (is_held_ ? held_tasks_ : tasks_)
+      .spawn_inline(then(std::move(sealing), [id](const Result<>& result) {
+        // After ETXTBSY, the close of the other writer seals the file.
+        if (!result && result.error().code != ETXTBSY && result.error().code != ESTALE) {
+          log_warning("cannot seal inode {} at its close: {}", id.number,
+                      result.error().to_string());
+        }
+        return Task<>();
+      }));
+}
+
+Task<> SealOperations::wait_for_seals() {
+  constexpr Duration kPollInterval = 1ms;
+  co_await tasks_.join();
+  while (held_tasks_.get_task_count() > (is_held_ ? waiting_seal_count_ : 0)) {
+    co_await sleep_for(services_.volume.get_loop(), kPollInterval);
+  }
+}
+
+void SealOperations::set_held(bool is_held) {
+  is_held_ = is_held;
+  hold_ended_.notify_all();
+}
+
+Task<Result<>> SealOperations::seal_after_hold(InodeId id) {
+  LockGuard guard;
+  {
+    ++waiting_seal_count_;
+    const ScopeExit end_wait([this] { --waiting_seal_count_; });
+    guard = CO_TRY(
+        co_await services_.volume.locks.acquire(make_seal_lock_name(id), LockMode::kExclusive));
+    while (is_held_) {
+      co_await hold_ended_.wait();
     }
-    return Task<>();
-  }));
+  }
+  co_return co_await seal_closed_file(id);
 }
 
 Task<Result<>> SealOperations::seal_closed_file(InodeId id) {

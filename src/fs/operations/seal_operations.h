@@ -15,16 +15,23 @@ class SealOperations {
 
   // Follows the last writable close of `id` on this node.
   void start_sealing(InodeId id);
-  // Returns when those seals are durable or refused.
-  Task<> wait_for_seals() { return tasks_.join(); }
+  // Returns when those seals are durable, refused or held.
+  Task<> wait_for_seals();
+  // See ClusterFilesystem::set_seals_held().
+  void set_held(bool is_held);
 
  private:
   Task<Result<LockedInode>> lock_without_stores(InodeId id);
   Task<Result<>> seal_file(LockedInode inode, ChangeReceipt* receipt);
   Task<Result<>> seal_closed_file(InodeId id);
+  Task<Result<>> seal_after_hold(InodeId id);
 
   const NamespaceServices& services_;
+  bool is_held_ = false;
+  size_t waiting_seal_count_ = 0;  // Those of `held_tasks_` that cannot change anything yet.
+  WaitQueue hold_ended_;
   TaskScope tasks_{services_.volume.get_loop()};
+  TaskScope held_tasks_{services_.volume.get_loop()};
 };
 
 }  // namespace rollfs

@@ -44,9 +44,18 @@ Task<Result<>> SnapshotParticipant::store_cached_changes() {
   co_return co_await services_.files.get_deferred_writes().commit_all_files();
 }
 
+// A repeated request renews the hold, and succeeds only if that has had no gap.
 Task<Result<>> SnapshotParticipant::hold_changes(SnapshotRequest request) {
-  TRY(advance_attempt(request));
-  count_probe("fs.snapshot_hold_started");
+  if (last_request_ && last_request_->snapshot == request.snapshot &&
+      last_request_->step >= SnapshotStep::kHold) {
+    if (!services_.space.is_holding_changes()) {
+      return make_error(EAGAIN, "its hold has expired");
+    }
+    count_probe("fs.snapshot_hold_renewed");
+  } else {
+    TRY(advance_attempt(request));
+    count_probe("fs.snapshot_hold_started");
+  }
   services_.space.hold_changes(volume_.get_loop().get_time() + kHoldTimeout);
   set_attempt_timeout(kHoldTimeout);
   return Result<>();

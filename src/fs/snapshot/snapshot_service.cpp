@@ -15,6 +15,10 @@ constexpr uint64_t kCreationLock = 2;
 constexpr Duration kStepTimeout = 30s;
 // For kHold and kEnter together. It ends before the first hold does, also on a faster clock.
 constexpr Duration kSwitchTimeout = SnapshotParticipant::kHoldTimeout * 9 / 10;
+// On slow links, the switch may take this many round trips, for which the creator renews the holds.
+constexpr int kMaxSwitchRoundTripCount = 4;
+constexpr Duration kMaxSwitchTimeout = 5s;
+constexpr Duration kRenewalInterval = SnapshotParticipant::kHoldTimeout / 5;
 // Lets the calls that one hold has delayed finish before the next.
 constexpr Duration kMinRetryInterval = 1s;
 constexpr Duration kMaxRetryInterval = 8s;
@@ -151,11 +155,13 @@ Task<Result<>> SnapshotService::run_attempt(SnapshotCreation& creation) {
   CO_TRY(check_new_entry(old_table, entry.name));
   entry.epoch = old_table.current_epoch;
   CO_TRY(check_members_reachable(*volume_.view));
-  CO_TRY(co_await exchange_.call_members({SnapshotStep::kPrepare}, get_time() + kStepTimeout));
+  const TimePoint prepare_time = get_time();
+  CO_TRY(co_await exchange_.call_members({SnapshotStep::kPrepare}, prepare_time + kStepTimeout));
+  const Duration prepare_duration = get_time() - prepare_time;
   CO_TRY(co_await dependencies_.services.pending_names.get_adoption_barrier().wait_until_open());
   CO_TRY(co_await add_incomplete_entry(entry));
 
-  if (const Result<> result = co_await switch_epoch(creation); !result) {
+  if (const Result<> result = co_await switch_epoch(creation, prepare_duration); !result) {
     exchange_.notify_members({SnapshotStep::kAbort, entry.epoch});
     co_return result;
   }
@@ -184,7 +190,15 @@ Task<Result<>> SnapshotService::add_incomplete_entry(const SnapshotEntry& entry)
   });
 }
 
-Task<Result<>> SnapshotService::switch_epoch(SnapshotCreation& creation) {
+Task<> SnapshotService::renew_holds(SnapshotRequest request) {
+  while (true) {
+    co_await sleep_for(get_loop(), kRenewalInterval);
+    exchange_.notify_members(request);
+  }
+}
+
+Task<Result<>> SnapshotService::switch_epoch(SnapshotCreation& creation,
+                                             Duration prepare_duration) {
   const Epoch snapshot = creation.entry.epoch;
   const TimePoint drain_time = get_time();
   CO_TRY(co_await exchange_.call_members({SnapshotStep::kDrain, snapshot},
@@ -195,20 +209,36 @@ Task<Result<>> SnapshotService::switch_epoch(SnapshotCreation& creation) {
   }
   const uint64_t view_epoch = volume_.view->epoch;
   const TimePoint hold_time = get_time();
+  const Duration round_trip_time = std::min(prepare_duration, hold_time - drain_time);
+  const Duration timeout =
+      std::clamp(kMaxSwitchRoundTripCount * round_trip_time, kSwitchTimeout, kMaxSwitchTimeout);
+  const SnapshotRequest renewal{SnapshotStep::kHold, snapshot, view_epoch};
+  TaskScope renewal_task(get_loop());
+  if (timeout > kSwitchTimeout) {
+    renewal_task.spawn(renew_holds(renewal));
+  }
   for (const SnapshotStep step : {SnapshotStep::kHold, SnapshotStep::kEnter}) {
     creation.entry.creation_time = volume_.get_timestamp();
-    CO_TRY(
-        co_await exchange_.call_members({step, snapshot, view_epoch}, hold_time + kSwitchTimeout));
+    CO_TRY(co_await exchange_.call_members({step, snapshot, view_epoch}, hold_time + timeout));
     if (volume_.view->epoch != view_epoch) {  // The next step must reach the same members.
       co_return make_error(EAGAIN, "the view has changed during the attempt");
     }
   }
   creation.drain_duration = hold_time - drain_time;
   creation.hold_duration = get_time() - hold_time;
-  if (creation.hold_duration > kSwitchTimeout) {
-    co_return make_error(EAGAIN, "a hold may have expired before all nodes had entered the epoch");
+  if (creation.hold_duration <= kSwitchTimeout) {
+    co_return {};
   }
-  co_return {};
+  // Release 1.3.0 refuses every renewal.
+  renewal_task.cancel_all();
+  if (const Result<> result = co_await exchange_.call_members(renewal, get_time() + timeout);
+      !result) {
+    co_return add_context(result.error(),
+                          "a hold may have expired before all nodes had entered the epoch");
+  }
+  co_return volume_.view->epoch == view_epoch
+      ? Result<>()
+      : make_error(EAGAIN, "the view has changed during the attempt");
 }
 
 Task<Result<>> SnapshotService::remove_incomplete_entries() {

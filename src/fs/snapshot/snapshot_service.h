@@ -65,7 +65,8 @@ class SnapshotService {
   // These require the guard of lock_creation().
   Task<Result<>> run_attempt(SnapshotCreation& creation);
   Task<Result<>> add_incomplete_entry(const SnapshotEntry& entry);
-  Task<Result<>> switch_epoch(SnapshotCreation& creation);
+  Task<Result<>> switch_epoch(SnapshotCreation& creation, Duration prepare_duration);
+  Task<> renew_holds(SnapshotRequest request);
   Task<Result<>> remove_incomplete_entries();
 
   Task<Result<>> maintain_table();

@@ -52,15 +52,15 @@ Result<KernelInodeId> InodeTable::add_lookup(InodeId id, bool is_directory) {
       return make_error(ESTALE, "a freed file still has the node identifier of inode {}",
                         id.number);
     }
-    if (!unused_ids_.empty()) {
-      inode = unused_ids_.back();
-      unused_ids_.pop_back();
-    } else if (inodes_.size() < kKernelInodeIdLimit) {
-      inode = inodes_.size();
+    std::optional<KernelInodeId> index = unused_ids_.take_index(id);
+    for (; !index; index = unused_ids_.take_index(id)) {
+      if (inodes_.size() == kKernelInodeIdLimit) {
+        return make_error(ENFILE, "the kernel references {} inodes, the maximum", inodes_.size());
+      }
+      unused_ids_.add_new_index(inodes_.size());
       inodes_.emplace_back();
-    } else {
-      return make_error(ENFILE, "the kernel references {} inodes, the maximum", inodes_.size());
     }
+    inode = *index;
     inodes_[inode] = {.id = id, .is_directory = is_directory};
     inodes_by_id_.emplace(id, inode);
     non_directory_count_ += is_directory ? 0 : 1;
@@ -81,11 +81,13 @@ void InodeTable::erase_inode(KernelInodeId inode) {
     inodes_by_node_id_.erase(get_node_id(inode));
   }
   non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
+  const bool was_snapshot_inode = is_snapshot_inode(get_inode(inode).id);
   get_inode(inode) = {};
   if (const auto reservation = reserved_ids_.find(inode); reservation != reserved_ids_.end()) {
+    reservation->second.was_snapshot_inode = was_snapshot_inode;
     reservation->second.is_erased = true;
   } else {
-    unused_ids_.push_back(inode);
+    unused_ids_.return_index(inode, was_snapshot_inode);
   }
 }
 
@@ -99,7 +101,7 @@ void InodeTable::release_ids(std::span<const KernelInodeId> inodes) {
   for (const KernelInodeId inode : inodes) {
     if (IdReservation& reservation = reserved_ids_.at(inode); --reservation.count == 0) {
       if (reservation.is_erased) {
-        unused_ids_.push_back(inode);
+        unused_ids_.return_index(inode, reservation.was_snapshot_inode);
       }
       reserved_ids_.erase(inode);
     }
@@ -253,7 +255,7 @@ void InodeTable::restore_inode(SnapshotReader& reader) {
   KernelInode& state = inodes_.emplace_back();
   reader.read_into(state.lookup_count);
   if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
-    unused_ids_.push_back(inode);
+    unused_ids_.add_new_index(inode);
     return;
   }
   bool is_freed = false;
@@ -267,7 +269,7 @@ void InodeTable::restore_inode(SnapshotReader& reader) {
 
 void InodeTable::clear_elements() {
   inodes_.assign(FUSE_ROOT_ID, {});
-  unused_ids_.clear();
+  unused_ids_ = {};
   inodes_by_id_.clear();
   inodes_by_name_.clear();
   non_directory_count_ = 0;
@@ -305,7 +307,7 @@ std::map<RecoveryRecord::NameSlot, Name> InodeTable::recover_state(RecoveryMemor
     if (recorded.lookup_count == 0 && inode != FUSE_ROOT_ID) {
       recorded = {};
       inodes_.emplace_back();
-      unused_ids_.push_back(inode);
+      unused_ids_.add_new_index(inode);
       continue;
     }
     inodes_.push_back({.id = recorded.id,

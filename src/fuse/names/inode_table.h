@@ -13,6 +13,7 @@
 #include "base/snapshot.h"
 #include "base/units.h"
 #include "format/file_types.h"
+#include "fuse/names/inode_index_pool.h"
 #include "fuse/names/metadata_state.h"
 #include "fuse/protocol/channel.h"
 #include "fuse/recovery/recovery_record.h"
@@ -155,6 +156,7 @@ class InodeTable {
 
   struct IdReservation {
     uint32_t count = 0;
+    bool was_snapshot_inode = false;
     bool is_erased = false;
   };
 
@@ -183,7 +185,7 @@ class InodeTable {
   void restore_inode(SnapshotReader& reader);
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
-  std::vector<KernelInodeId> unused_ids_;
+  InodeIndexPool unused_ids_;
   boost::unordered_flat_map<KernelInodeId, IdReservation> reserved_ids_;
   boost::unordered_flat_map<InodeId, KernelInodeId, Hash> inodes_by_id_;
   NodeIdArray* node_ids_ = nullptr;

@@ -14,7 +14,11 @@ class RequestStatistics {
   void record_result(const fuse_in_header& header, const Result<Reply>& result,
                      TimePoint arrival_time, TimePoint reply_time);
   // The kernel does not tell who has stored to the pages.
-  void record_write_back(uint64_t size) { written_size_ += size; }
+  void record_write_back(uint64_t size) {
+    written_size_ += size;
+    ++write_back_count_;
+  }
+  [[nodiscard]] uint64_t get_write_back_count() const { return write_back_count_; }
   void record_error(int error_code) {
     io_error_count_ += error_code == EIO ? 1 : 0;
     no_space_count_ += error_code == ENOSPC ? 1 : 0;
@@ -40,6 +44,7 @@ class RequestStatistics {
   std::array<uint64_t, kLatencyBounds.size() + 1> latency_counts_{};
   uint64_t read_size_ = 0;
   uint64_t written_size_ = 0;
+  uint64_t write_back_count_ = 0;
   uint64_t io_error_count_ = 0;
   uint64_t no_space_count_ = 0;
   uint64_t over_quota_count_ = 0;

@@ -67,10 +67,11 @@ Task<Result<>> run_list(const Json& /*request*/, Json& output, SnapshotService& 
   output = {{"snapshots", Json::array()},
             {"retained_bytes", sum_retained_bytes(index)},
             {"schedule", encode_schedule(table.schedule)}};
+  uint64_t retained_size = 0;
   for (const SnapshotEntry& entry : table.entries) {
     if (entry.is_complete) {
-      output["snapshots"].emplace_back(encode_entry(entry))["retained_bytes"] =
-          index.lists[entry.epoch].block_count * kBlockSize;
+      retained_size += index.lists[entry.epoch].block_count * kBlockSize;
+      output["snapshots"].emplace_back(encode_entry(entry))["retained_bytes"] = retained_size;
       index.lists.erase(entry.epoch);
     }
   }

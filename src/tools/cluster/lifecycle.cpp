@@ -9,6 +9,7 @@
 #include "rpc/protocol_version.h"
 #include "tools/cluster/faults.h"
 #include "tools/cluster/fuse_mounts.h"
+#include "tools/disk_server/file_image.h"
 
 namespace rollfs {
 namespace {
@@ -83,10 +84,12 @@ Result<> unmount_nodes(const ClusterDirectory& cluster, const NodeIndexes& index
 // Returns the URL of the disk.
 Result<std::string> start_disk(const ClusterDirectory& cluster, const std::string& binary,
                                Duration latency) {
+  // The server can have executed a `grow-disk` that has failed for lack of its reply.
+  const uint64_t size = std::max(cluster.get_configuration().volume_size,
+                                 read_file_image_size(cluster.get_image_path()).value_or(0));
   Service disk = cluster.get_disk();
-  TRY(disk.start({binary, "disk", "serve", cluster.get_image_path(), "--size",
-                  std::to_string(cluster.get_configuration().volume_size), "--listen",
-                  "127.0.0.1:0", "--latency", format_duration(latency)}));
+  TRY(disk.start({binary, "disk", "serve", cluster.get_image_path(), "--size", std::to_string(size),
+                  "--listen", "127.0.0.1:0", "--latency", format_duration(latency)}));
   TRY(wait_for_log_line({&disk, 1}, kDiskReadyPrefix, kStartTimeout));
   return cluster.get_disk_url();
 }

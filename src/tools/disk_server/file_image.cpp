@@ -76,6 +76,24 @@ class SyncGroup {
   Result<> result_;
 };
 
+// A metadata file is the checksum of its contents, followed by the contents.
+Result<Bytes> read_metadata_file(const std::string& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (!file.is_valid() || ::fstat(file.get(), &status) != 0) {
+    return make_system_error("open {}", path);
+  }
+  Bytes bytes(std::min<size_t>(status.st_size, kMaxMetadataSize));
+  TRY(read_exactly(file.get(), path, 0, bytes));
+  ByteReader reader(bytes);
+  const uint32_t checksum = reader.read<Le32>();
+  const ByteSpan contents = reader.get_remaining();
+  if (reader.has_failed() || checksum != compute_checksum(contents)) {
+    return make_error(kErrorCorrupt, "{} has an invalid checksum", path);
+  }
+  return Bytes(contents.begin(), contents.end());
+}
+
 class FileImage final : public Image {
  public:
   FileImage(std::filesystem::path path, ImageGeometry geometry)
@@ -250,24 +268,7 @@ class FileImage final : public Image {
     return {};
   }
 
-  // A metadata file is the checksum of its contents, followed by the contents.
-  Result<Bytes> load_metadata(const char* name) const {
-    const std::string path = path_ / name;
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    struct stat status{};
-    if (!file.is_valid() || ::fstat(file.get(), &status) != 0) {
-      return make_system_error("open {}", path);
-    }
-    Bytes bytes(std::min<size_t>(status.st_size, kMaxMetadataSize));
-    TRY(read_exactly(file.get(), path, 0, bytes));
-    ByteReader reader(bytes);
-    const uint32_t checksum = reader.read<Le32>();
-    const ByteSpan contents = reader.get_remaining();
-    if (reader.has_failed() || checksum != compute_checksum(contents)) {
-      return make_error(kErrorCorrupt, "{} has an invalid checksum", path);
-    }
-    return Bytes(contents.begin(), contents.end());
-  }
+  Result<Bytes> load_metadata(const char* name) const { return read_metadata_file(path_ / name); }
 
   Result<> store_metadata(const char* name, ByteSpan contents) const {
     const std::string path = path_ / name;
@@ -306,6 +307,11 @@ Result<std::unique_ptr<Image>> open_file_image(const std::filesystem::path& dire
   auto image = std::make_unique<FileImage>(directory, geometry);
   TRY(image->open_files(random));
   return image;
+}
+
+Result<uint64_t> read_file_image_size(const std::filesystem::path& directory) {
+  const Bytes contents = TRY(read_metadata_file(directory / kHeaderFileName));
+  return ByteReader(contents).read<ImageHeader>().size.value();
 }
 
 }  // namespace rollfs

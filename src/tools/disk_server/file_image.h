@@ -13,5 +13,6 @@ namespace rollfs {
 // server has it open. The result is thread-safe.
 Result<std::unique_ptr<Image>> open_file_image(const std::filesystem::path& directory,
                                                ImageGeometry geometry, Random& random);
+Result<uint64_t> read_file_image_size(const std::filesystem::path& directory);
 
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 """Both recipes of docs/backup.md reproduce each of several snapshots of a randomly changing tree.
 
-The changes include hard links, ACLs and extended attributes. An argument replaces the seed.
+The changes include hard links, symbolic links, ACLs and extended attributes. An argument
+replaces the seed.
 """
 
 import contextlib
@@ -11,11 +12,12 @@ import stat
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
 
-SNAPSHOT_COUNT, CHANGE_COUNT = 6, 40
+SNAPSHOT_COUNT, CHANGE_COUNT = 10, 52
 FULL_SCRIPT = """
 set -e
 rsync -aHAXS --numeric-ids --modify-window=-1 "$FARM/.snapshots/$NEW/" "$BACKUP/rsync/"
@@ -26,9 +28,12 @@ restic restore --tag $NEW latest --target "$BACKUP/restic"
 """
 INCREMENT_SCRIPT = """
 set -e
-for format in rsync restic obsolete; do
+for format in restic obsolete; do
   "$ROLLFS" snapshot diff "$FARM" $OLD $NEW --format $format > "$BACKUP/$format.list"
 done
+"$ROLLFS" snapshot diff "$FARM" $OLD $NEW --format rsync --obsolete-list "$BACKUP/old.list" \\
+    > "$BACKUP/rsync.list"
+(cd "$BACKUP/rsync" && xargs -0r rm -rf) < "$BACKUP/old.list"
 rsync -aHAXS --numeric-ids --modify-window=-1 --ignore-times --delete-missing-args --force \\
     --from0 --files-from="$BACKUP/rsync.list" "$FARM/.snapshots/$NEW/" "$BACKUP/rsync/"
 cd "$BACKUP/restic"
@@ -39,6 +44,12 @@ restic backup --tag $NEW --files-from-raw "$BACKUP/restic.list"
 restic restore --tag $NEW latest --target "$BACKUP/restic"
 """
 ACL_OPTIONS = (["-b"], ["-k"], ["-m", "u:1005:r"], ["-dm", "u:1006:rw"], ["-dm", "o::r"])
+
+
+def replace_path(path: str, create: Callable[[str], None]) -> None:
+    create(f"{path}.new")
+    shutil.rmtree(path, ignore_errors=True)
+    os.rename(f"{path}.new", path)
 
 
 def apply_random_change(root: str, generator: random.Random) -> None:
@@ -57,19 +68,25 @@ def apply_random_change(root: str, generator: random.Random) -> None:
         lambda: subprocess.run(["setfacl", *options, path], capture_output=True),
         lambda: subprocess.run(["setfacl", *options, f"{path}/file"], capture_output=True),
         lambda: shutil.rmtree(path),
+        lambda: os.symlink("target", f"{path}/symlink"),
+        lambda: os.link(f"{path}/symlink", f"{other}/symlink", follow_symlinks=False),
+        lambda: replace_path(f"{path}/symlink", lambda name: os.symlink("target", name)),
+        lambda: replace_path(path, lambda name: os.link(f"{other}/file", name)),
     )
     with contextlib.suppress(OSError):
-        generator.choices(changes, weights=(4, 4, 2, 2, 2, 2, 2, 4, 2, 0.5))[0]()
+        generator.choices(changes, weights=(4, 4, 2, 2, 2, 2, 2, 4, 2, 0.5, 2, 2, 2, 0.5))[0]()
 
 
-def describe_tree(root: str) -> dict[str, tuple]:
-    """Identifies each file by the first of its paths."""
+def describe_tree(root: str, tool: str) -> dict[str, tuple]:
+    """Identifies each file by the first of its paths. restic splits linked symbolic links."""
     tree, first_paths = {}, {}
     for path in sorted(Path(root).rglob("*")):
         status, name = path.lstat(), str(path.relative_to(root))
         data = path.read_bytes() if stat.S_ISREG(status.st_mode) else None
-        xattrs = {key: os.getxattr(path, key) for key in os.listxattr(path)}
-        first_path = first_paths.setdefault(status.st_ino, name)
+        keys = os.listxattr(path, follow_symlinks=False)
+        xattrs = {key: os.getxattr(path, key, follow_symlinks=False) for key in keys}
+        is_split = tool == "restic" and stat.S_ISLNK(status.st_mode)
+        first_path = name if is_split else first_paths.setdefault(status.st_ino, name)
         tree[name] = (status.st_mode, status.st_mtime_ns, data, xattrs, first_path)
     return tree
 
@@ -93,9 +110,9 @@ def main() -> int:
             environment |= {"OLD": f"day{index - 1}", "NEW": f"day{index}"}
             command = ["sh", "-c", INCREMENT_SCRIPT if index else FULL_SCRIPT]
             subprocess.run(command, env=environment, stdout=subprocess.DEVNULL, check=True)
-            expected = describe_tree(f"{root}/.snapshots/day{index}")
             for tool in ("rsync", "restic"):
-                actual = describe_tree(f"{backup}/{tool}")
+                expected = describe_tree(f"{root}/.snapshots/day{index}", tool)
+                actual = describe_tree(f"{backup}/{tool}", tool)
                 for path in sorted(expected | actual):
                     if expected.get(path) != actual.get(path):
                         print(

@@ -23,9 +23,13 @@ def main() -> int:
         os.unlink(f"{root}/second")
         os.symlink("other" if "--control" in sys.argv else "target", f"{root}/second")
         run_rollfs("snapshot", "create", root, "tuesday")
+        obsolete_list = f"{cluster.directory}/obsolete"
+        options = ["--format", "rsync", "--obsolete-list", obsolete_list]
         changes = subprocess.check_output(
-            [BINARY, "snapshot", "diff", root, "monday", "tuesday", "--format", "rsync"]
+            [BINARY, "snapshot", "diff", root, "monday", "tuesday", *options]
         )
+        command = ["xargs", "-0r", "-a", obsolete_list, "rm", "-rf"]
+        subprocess.run(command, cwd=backup_directory, check=True)
         source = f"{root}/.snapshots/tuesday/"
         command = [*RSYNC_COMMAND, *INCREMENT_OPTIONS, "--files-from=-", source, backup_directory]
         subprocess.run(command, input=changes, check=True)
