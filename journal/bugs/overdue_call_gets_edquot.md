@@ -8,7 +8,7 @@
 
 **Fix:** Such a call is refused only once two collections for its account have started on its node since its own start, and makes them if no other call has. All queued calls of a node share them.
 
-Two cases remain. A kernel that takes over 2 s to forget a removed file looks the same as an `O_PATH` descriptor, which sends no request and may never be closed, so only an endless wait would be exact. The reservation of a call that waits for space counts as usage; no fix was tried.
+One case remains. A kernel that takes over 2 s to forget a removed file looks the same as an `O_PATH` descriptor, which sends no request and may never be closed, so only an endless wait would be exact.
 
 **Cost:** Two collections per node and queue, of about 25 ms each after the first long one.
 

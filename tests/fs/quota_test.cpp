@@ -213,6 +213,20 @@ TEST_P(QuotaTest, RestoredScratchDataIsChargedUnchecked) {
   EXPECT_EQ(get_error_code(get_node(1).append_data(scratch, "x")), EDQUOT);
 }
 
+TEST_P(QuotaTest, RestoredDataEndsTheGrantsThatHaveTakenItsShare) {
+  start_with_limit({.block_count = 100});
+  const InodeId scratch = require_value(get_node(1).create_file("/show/scratch"));
+  ASSERT_OK(get_node(1).unlink_file("/show/scratch"));
+  ASSERT_OK(get_node(1).append_data(scratch, make_blocks(95)));
+  ASSERT_OK(cluster_->fence_node(1));
+  ASSERT_OK(get_node(0).write_file("/show/first", make_blocks(1)));
+  get_node(1).set_paused(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  cluster_->advance_clock(3s);
+  EXPECT_EQ(get_error_code(get_node(0).write_file("/show/second", make_blocks(5))), EDQUOT);
+  EXPECT_OK(get_node(0).write_file("/show/second", make_blocks(4)));
+}
+
 TEST_P(QuotaTest, CrossingOwnerChangesMoveTheirCharges) {
   start_cluster({.seed = GetParam()});
   std::array<InodeId, 2> files;

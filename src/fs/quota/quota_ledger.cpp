@@ -19,13 +19,19 @@ bool QuotaReservation::try_add_owner(QuotaKey key) {
 }
 
 void QuotaReservation::add_owner(QuotaKey key) {
-  ledger_->get_account(key).reserved += amount_;
+  QuotaLedger::Account& account = ledger_->get_account(key);
+  account.reserved += amount_;
+  account.tentative += amount_;
   owners_.add_key(key);
 }
 
 void QuotaReservation::release_part(QuotaAmount amount) {
   if (ledger_ != nullptr) {
-    ledger_->add_usage(owners_, {}, -amount);
+    for (const QuotaKey key : owners_) {
+      QuotaLedger::Account& account = ledger_->get_account(key);
+      account.tentative += -amount;
+      ledger_->add_to_account(key, account, {}, -amount);
+    }
     amount_ += -amount;
   }
 }
@@ -66,6 +72,7 @@ bool QuotaLedger::try_reserve(QuotaKey key, QuotaAmount amount) {
   }
   const bool was_low = !account.has_limit || account.is_grant_low();
   account.reserved += amount;
+  account.tentative += amount;
   if (!was_low && account.is_grant_low()) {
     request_merge(account);
   }
@@ -74,17 +81,28 @@ bool QuotaLedger::try_reserve(QuotaKey key, QuotaAmount amount) {
 
 void QuotaLedger::add_usage(const QuotaOwners& owners, QuotaAmount logged, QuotaAmount reserved) {
   for (const QuotaKey key : owners) {
-    Account& account = get_account(key);
-    account.was_merged |= account.get_unmerged().is_zero();
-    account.reserved += reserved;
-    account.has_changed = true;
-    if (!logged.is_zero()) {
-      store_share(key, account, {account.share.delta + logged, account.share.grant});
-    }
-    if (account.has_limit && !account.holds_lock) {
-      work_added_.notify_all();
-    }
+    add_to_account(key, get_account(key), logged, reserved);
   }
+}
+
+void QuotaLedger::add_to_account(QuotaKey key, Account& account, QuotaAmount logged,
+                                 QuotaAmount reserved) {
+  account.was_merged |= account.get_unmerged().is_zero();
+  account.reserved += reserved;
+  account.has_changed = true;
+  if (!logged.is_zero()) {
+    store_share(key, account, {account.share.delta + logged, account.share.grant});
+  }
+  if (account.has_limit && !account.holds_lock) {
+    work_added_.notify_all();
+  }
+}
+
+bool QuotaLedger::has_recalled_reservation() const {
+  return std::ranges::any_of(accounts_, [](const auto& item) {
+    const Account& account = item.second;
+    return account.has_limit && !account.holds_lock && !account.tentative.is_zero();
+  });
 }
 
 // A counter has an entry only while it is not zero, so a scratch file leaves no change behind.
@@ -157,6 +175,13 @@ void QuotaLedger::merge_account(QuotaKey key, QuotaAccount& stored) {
     grant.*component =
         account.has_valid_grant ? std::min(account.demand.*component + share, available) : 0;
     account.excess.*component = available - remainder.*component;
+  }
+  // Restored cached data needs no grant, and its share may have been granted to another node.
+  if (account.has_limit && account.excess.block_count > 0 &&
+      account.get_unmerged().block_count > account.share.grant.block_count &&
+      get_foreign_grants(key, stored).block_count > 0) {
+    account.requests_recall = true;
+    work_added_.notify_all();
   }
   stored.used += account.get_unmerged();
   stored.granted += grant - account.share.grant;
@@ -239,6 +264,9 @@ QuotaLedger::Work QuotaLedger::collect_work(bool ends_period) {
     const bool is_due = ends_period && !std::exchange(account.was_merged, false) && is_lagging;
     if (is_congested || is_due || account.requests_merge) {
       work.keys_to_merge.push_back(key);
+    }
+    if (std::exchange(account.requests_recall, false)) {
+      work.keys_to_recall.push_back(key);
     }
   }
   boost::unordered::erase_if(accounts_, [](const auto& item) {

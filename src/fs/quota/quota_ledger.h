@@ -69,10 +69,14 @@ class QuotaLedger {
   // Returns the limited accounts with unmerged usage that no recall would reach.
   [[nodiscard]] std::vector<QuotaKey> list_unlocked_accounts() const;
 
+  // True if a running call has reserved a part of a limited account whose lock this node has lost.
+  [[nodiscard]] bool has_recalled_reservation() const;
+
   // What the owner must do in the background.
   struct Work {
     std::vector<QuotaKey> keys_to_lock;  // So that a recall reaches their unmerged usage.
     std::vector<QuotaKey> keys_to_merge;
+    std::vector<QuotaKey> keys_to_recall;  // The grants of other nodes now exceed their limits.
   };
   // `ends_period` is true once per merge interval.
   Work collect_work(bool ends_period);
@@ -86,6 +90,7 @@ class QuotaLedger {
     QuotaShare share;
     std::array<TablePosition, QuotaShare::kCounterCount> positions{};  // Of nonzero counters.
     QuotaAmount reserved;
+    QuotaAmount tentative;  // The part of `reserved` that QuotaReservations hold.
     QuotaAmount demand;
     QuotaAmount excess;  // Over the limit at the last merge. Frees must make up for it first.
     bool has_limit = false;
@@ -94,6 +99,7 @@ class QuotaLedger {
     bool has_changed = false;     // Since the last merge, even if the changes cancel.
     bool was_merged = true;       // The unmerged usage has been zero within this period.
     bool requests_merge = false;  // At once.
+    bool requests_recall = false;
 
     [[nodiscard]] QuotaAmount get_unmerged() const { return share.delta + reserved; }
     [[nodiscard]] QuotaAmount get_available() const {
@@ -103,6 +109,7 @@ class QuotaLedger {
   };
 
   Account& get_account(QuotaKey key);
+  void add_to_account(QuotaKey key, Account& account, QuotaAmount logged, QuotaAmount reserved);
   bool try_reserve(QuotaKey key, QuotaAmount amount);
   void store_share(QuotaKey key, Account& account, QuotaShare share);
   void request_merge(Account& account);

@@ -22,6 +22,9 @@ constexpr Duration kGrantTimeout = 2s;
 constexpr Duration kCollectionTimeout = 5s;
 // After this many waits, a call keeps its reservations, so that recalls cannot starve it.
 constexpr int kMaxUnreservedWaitCount = 8;
+// Exceeds the time for which a call waits for reclaimed space.
+constexpr Duration kReservationTimeout = 5s;
+constexpr Duration kReservationWaitInterval = 25s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kGrantPollInterval = 5ms;
 
@@ -309,6 +312,10 @@ Task<Result<LockGuard>> QuotaManager::recall_grants(QuotaKey key) {
   co_return guard;
 }
 
+Task<> QuotaManager::recall_grants_in_background(QuotaKey key) {
+  std::ignore = co_await recall_grants(key);
+}
+
 Task<bool> QuotaManager::is_recalled(QuotaKey key) {
   co_return !co_await volume_.locks.acquire(make_account_lock_name(key), LockMode::kProtectedRead,
                                             LockQueueing::kTry);
@@ -409,7 +416,7 @@ Task<Result<>> QuotaManager::run_collection(Collection& collection) {
   collection.release_guard();
   TaskScope own_wait(volume_.get_loop());  // Overlaps the waits of the other nodes.
   if (collection.lock == QuotaLock::kOrphans) {
-    own_wait.spawn(finish_orphans_());
+    own_wait.spawn(settle_usage());
   }
   const LockGuard guard = CO_TRY(co_await lock_exclusively(collection.lock));
   co_await own_wait.join();
@@ -423,7 +430,7 @@ Task<Result<>> QuotaManager::run_collection(Collection& collection) {
 Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
   if (collection.lock == QuotaLock::kOrphans) {
     std::ignore = co_await load_limits();
-    co_await finish_orphans_();
+    co_await settle_usage();
     co_await merge_until_successful(ledger_.list_unlocked_accounts());
     co_return {};
   }
@@ -436,6 +443,21 @@ Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
     CO_TRY(co_await volume_.log.checkpoint());
   }
   co_return {};
+}
+
+// A call with a reservation can be waiting for a lock of the refused one, so the wait is limited.
+// After a timeout it is omitted for a while, so that a queue of refused calls drains.
+Task<> QuotaManager::settle_usage() {
+  EventLoop& loop = volume_.get_loop();
+  const TimePoint deadline = loop.get_time() + kReservationTimeout;
+  co_await finish_orphans_();
+  while (loop.get_time() >= next_reservation_wait_time_ && ledger_.has_recalled_reservation()) {
+    count_probe("fs.quota_reservation_awaited");
+    co_await sleep_for(loop, kGrantPollInterval);
+    if (loop.get_time() >= deadline) {
+      next_reservation_wait_time_ = loop.get_time() + kReservationWaitInterval;
+    }
+  }
 }
 
 Task<> QuotaManager::keep_collection_lock(Collection& collection) {
@@ -550,6 +572,10 @@ Task<> QuotaManager::run_maintenance() {
       if (locking_keys_.insert(key).second) {
         tasks_.spawn(lock_account_in_background(key));
       }
+    }
+    for (const QuotaKey key : work.keys_to_recall) {
+      count_probe("fs.quota_excess_recalled");
+      tasks_.spawn(recall_grants_in_background(key));
     }
     if (!work.keys_to_merge.empty()) {
       request_merge(work.keys_to_merge);

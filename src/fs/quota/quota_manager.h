@@ -108,6 +108,7 @@ class QuotaManager : private LockHooks {
   // No node has a grant of `key` while the result exists.
   Task<Result<LockGuard>> recall_grants(QuotaKey key);
   Task<> lock_account_in_background(QuotaKey key);
+  Task<> recall_grants_in_background(QuotaKey key);
   Task<Result<>> lock_and_load_limits();
 
   Task<Result<>> merge_accounts(std::vector<QuotaKey> keys);
@@ -119,6 +120,9 @@ class QuotaManager : private LockHooks {
   Collection* find_collection(LockName name);
   Task<Result<>> run_collection(Collection& collection);
   Task<Result<>> answer_collection(const Collection& collection);
+  // Waits for the usage that is about to end: unused orphans, and the reservations of running
+  // calls.
+  Task<> settle_usage();
   Task<> keep_collection_lock(Collection& collection);
 
   Volume& volume_;
@@ -138,6 +142,7 @@ class QuotaManager : private LockHooks {
   Collection orphan_collection_{QuotaLock::kOrphans};
   // When the last collections for each account started, the oldest first.
   std::map<QuotaKey, std::array<TimePoint, kOrphanCollectionCount>> orphan_collection_times_;
+  TimePoint next_reservation_wait_time_;
   std::set<QuotaKey> locking_keys_;
 
   std::shared_ptr<MergeBatch> next_batch_;
