@@ -117,27 +117,27 @@ class RejoiningNode final : public Node {
   }
 
   Task<Result<>> submit_cluster_request(ClusterRequest request) override {
-    CO_TRY(check_is_writable());
+    CO_TRY(co_await check_is_writable());
     co_return co_await incarnation_->get_membership().submit_request(std::move(request));
   }
 
   Task<Result<GrowthResult>> grow_volume() override {
-    CO_TRY(check_is_writable());
+    CO_TRY(co_await check_is_writable());
     co_return co_await incarnation_->get_growth().grow_volume();
   }
 
   Task<Result<>> advance_acls(AclStage stage) override {
-    CO_TRY(check_is_writable());
+    CO_TRY(co_await check_is_writable());
     co_return co_await run_in_incarnation(incarnation_->get_disk_features().advance_acls(stage));
   }
 
   Task<Result<>> enable_format_2() override {
-    CO_TRY(check_is_writable());
+    CO_TRY(co_await check_is_writable());
     co_return co_await run_in_incarnation(incarnation_->get_conversion().enable_format_2());
   }
 
   Task<Result<>> refresh_disk_features() override {
-    CO_TRY(check_is_serving());
+    CO_TRY(co_await check_is_serving());
     co_return co_await run_in_incarnation(refresh_and_check_flags());
   }
 
@@ -146,13 +146,13 @@ class RejoiningNode final : public Node {
         incarnation != nullptr && incarnation->get_filesystem().has_flushed_for_stop()) {
       co_return {};
     }
-    CO_TRY(check_is_serving());
+    CO_TRY(co_await check_is_serving());
     co_return co_await run_in_incarnation(incarnation_->get_filesystem().flush_data());
   }
 
   Task<Result<>> run_with_filesystem(
       std::function<Task<Result<>>(ClusterFilesystem&)> start_task) override {
-    CO_TRY(check_is_serving());
+    CO_TRY(co_await check_is_serving());
     co_return co_await run_in_incarnation(start_task(incarnation_->get_filesystem()));
   }
 
@@ -307,14 +307,18 @@ class RejoiningNode final : public Node {
   }
 
  private:
-  Result<> check_is_serving() const {
-    if (state_ != NodeState::kServing) {
-      return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
+  // A live upgrade is no absence, so it waits for the end of one.
+  Task<Result<>> check_is_serving() {
+    while (is_restored_) {
+      co_await state_changed_.wait();
     }
-    return {};
+    if (state_ != NodeState::kServing) {
+      co_return make_error(EAGAIN, "node '{}' is joining or leaving", options_.mount.name);
+    }
+    co_return {};
   }
 
-  Result<> check_is_writable() const {
+  Task<Result<>> check_is_writable() {
     if (options_.mount.is_snapshot) {
       return make_error(EROFS, "a snapshot mount cannot change its disk; use the original volume");
     }
