@@ -118,23 +118,30 @@ Result<ForkMonitor> ForkMonitor::create(FileDescriptor socket) {
   return ForkMonitor(std::move(socket));
 }
 
-void ForkMonitor::read_forks(const std::function<void(pid_t, pid_t)>& handle_fork) const {
-  while (true) {
+// A full socket keeps its oldest events, so the dropped ones are later than the first that is read.
+std::optional<Duration> ForkMonitor::read_forks(
+    const std::function<void(pid_t, pid_t)>& handle_fork) const {
+  constexpr Duration kStartTimeError = 1s;  // It is rounded down, and precedes the event.
+  std::optional<Duration> first_event_time;
+  for (bool has_dropped_events = false;;) {
     std::array<std::byte, kPayloadOffset + sizeof(proc_event)> message{};
     sockaddr_nl sender{};
     socklen_t sender_size = sizeof(sender);
     if (::recvfrom(socket_.get(), message.data(), message.size(), MSG_PEEK,
                    reinterpret_cast<sockaddr*>(&sender), &sender_size) < 0) {
       if (errno != ENOBUFS) {
-        return;
+        return has_dropped_events ? std::optional(first_event_time.value_or(0s) - kStartTimeError)
+                                  : std::nullopt;
       }
       log_warning("the kernel has dropped process events, so the origin of an orphan is unknown");
+      has_dropped_events = true;
       continue;
     }
     proc_event event{};
     std::memcpy(&event, &message[kPayloadOffset], sizeof(event));
     const auto& fork = event.event_data.fork;  // NOLINT(*-union-access)
     if (sender.nl_pid == 0) {
+      first_event_time = first_event_time.value_or(Duration(event.timestamp_ns));
       handle_fork(fork.child_tgid, fork.parent_tgid);
     }
     ::recv(socket_.get(), nullptr, 0, 0);

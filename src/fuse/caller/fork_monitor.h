@@ -4,9 +4,11 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <optional>
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace rollfs {
 
@@ -25,8 +27,10 @@ class ForkMonitor {
   // Subscribes `socket`, until its last close. Before Linux 6.6, that needs CAP_NET_ADMIN.
   static Result<ForkMonitor> create(FileDescriptor socket);
 
-  // Removes each event only after `handle_fork` has returned, so that a crash loses none.
-  void read_forks(const std::function<void(pid_t child_id, pid_t parent_id)>& handle_fork) const;
+  // Removes each event only after `handle_fork` has returned, so that a crash loses none. If the
+  // kernel has dropped events, returns a lower bound of read_start_time() for their processes.
+  std::optional<Duration> read_forks(
+      const std::function<void(pid_t child_id, pid_t parent_id)>& handle_fork) const;
 
  private:
   explicit ForkMonitor(FileDescriptor socket) : socket_(std::move(socket)) {}

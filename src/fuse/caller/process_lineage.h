@@ -14,6 +14,9 @@ namespace rollfs {
 // gives an orphan to init or a subreaper.
 class ProcessLineage {
  public:
+  // The parent of a process whose fork was not reported.
+  static constexpr pid_t kUnknownParent = -1;
+
   explicit ProcessLineage(RecoveryRecord& record) : record_(record) {}
 
   // First removes an earlier process with the identifier `child_id`.

@@ -30,6 +30,19 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
   return std::nullopt;
 }
 
+std::optional<Duration> read_start_time(pid_t process_id) {
+  constexpr int kPrecedingFieldCount = 19;  // After the command.
+  const std::string line = read_thread_file(process_id, "stat");
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  for (int count = 0; count < kPrecedingFieldCount; ++count) {
+    fields >> field;
+  }
+  int64_t tick_count = 0;
+  return fields >> tick_count ? std::optional(Duration(1s) / ::sysconf(_SC_CLK_TCK) * tick_count)
+                              : std::nullopt;
+}
+
 // exit_mm() precedes exit_files(). The last field of `stat` is the exit code.
 bool is_exiting_successfully(uint32_t thread_id) {
   const std::string status = read_thread_status(thread_id);

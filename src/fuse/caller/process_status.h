@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/units.h"
 #include "format/file_types.h"
 
 namespace rollfs {
@@ -20,6 +21,9 @@ bool sees_all_processes();
 
 // Returns nothing if the thread is not visible. Takes no lock that a blocked caller can hold.
 std::optional<ProcessIds> read_process_ids(pid_t thread_id);
+
+// Returns when the process started, as the time since the boot. Returns nothing if it has exited.
+std::optional<Duration> read_start_time(pid_t process_id);
 
 // True if the thread is closing its files in an exit whose status is 0 or not visible. Takes no
 // lock that a blocked caller can hold.

@@ -34,6 +34,11 @@ constexpr Duration kForkPollInterval = 250ms;
 
 bool has_exited(pid_t process_id) { return ::kill(process_id, 0) != 0 && errno == ESRCH; }
 
+bool is_kernel_thread(ProcessIds ids) {
+  constexpr pid_t kThreadCreatorId = 2;  // kthreadd
+  return ids.parent_id == kThreadCreatorId && sees_all_processes();
+}
+
 bool can_change_volume(const Request& request) {
   switch (request.header.opcode) {
     case FUSE_READ:  // A page fault precedes each first store to a shared mapping.
@@ -79,7 +84,7 @@ Result<> LostLockBarrier::record_close(const Request& request) {
   }
   if (const auto ids = read_process_ids(static_cast<pid_t>(request.header.pid))) {
     start_monitoring();
-    deny_process_tree(ids->process_id);
+    deny_holder(ids->process_id);
   }
   return make_error(EIO);
 }
@@ -120,7 +125,9 @@ Task<Result<>> LostLockBarrier::check_caller(const Request& request) {
     co_await wait_for_scan(caller.value_or(ProcessIds()).process_id);
     co_return {};
   }
-  bool is_denied = !descriptions_.empty() && (!caller || !can_list_descriptors(thread_id));
+  // A thread of nfsd acts for any of its clients.
+  bool is_denied = !descriptions_.empty() && (!caller || !can_list_descriptors(thread_id) ||
+                                              (table_.is_exported() && is_kernel_thread(*caller)));
   std::vector<pid_t> process_ids =
       lineage_.list_ancestors(caller.value_or(ProcessIds()).process_id);
   for (std::optional<ProcessIds> ids = caller; ids; ids = read_process_ids(ids->parent_id)) {
@@ -168,9 +175,7 @@ void LostLockBarrier::resume_classification() {
     return;
   }
   start_monitoring();
-  for (const pid_t process_id : std::set(denied_processes_)) {
-    deny_process_tree(process_id);
-  }
+  deny_descendants();
   if (!unscanned_processes_.empty()) {
     for (const auto& [inode, file_handle] : descriptions_) {
       lock_files_.insert(table_.get_inode(inode).id);
@@ -206,7 +211,7 @@ Task<> LostLockBarrier::scan_process(pid_t process_id) {
     });
   }
   if (is_holder) {
-    deny_process_tree(process_id);
+    deny_holder(process_id);
   }
   apply_process_events();  // A child from before the scan can have files that its parent has not.
   running_scans_.erase(process_id);
@@ -228,7 +233,7 @@ void LostLockBarrier::deny_process_tree(pid_t process_id) {
     const pid_t id = stack.back();
     stack.pop_back();
     if (denied_processes_.insert(id).second) {
-      table_.get_record().set_entry(EntryKind::kDeniedProcess, 0, id);
+      publish_denied_process(id);
       log_warning("process {} may no longer change the volume: its node lost a file lock", id);
     }
     if (!processes_.watch_process(id)) {
@@ -240,6 +245,53 @@ void LostLockBarrier::deny_process_tree(pid_t process_id) {
       });
     }
   }
+}
+
+void LostLockBarrier::deny_holder(pid_t process_id) {
+  deny_process_tree(process_id);
+  deny_possible_orphans();
+}
+
+void LostLockBarrier::deny_descendants() {
+  for (const pid_t process_id : std::set(denied_processes_)) {
+    if (!replaced_processes_.contains(process_id)) {
+      deny_process_tree(process_id);
+    }
+  }
+}
+
+// An orphan of a denied process is the child of one of its ancestors.
+void LostLockBarrier::deny_possible_orphans() {
+  const std::vector<pid_t> orphan_ids = lineage_.list_children(ProcessLineage::kUnknownParent);
+  if (orphan_ids.empty()) {
+    return;
+  }
+  std::set<pid_t> reaper_ids;
+  for (const pid_t process_id : denied_processes_) {
+    std::ranges::copy(lineage_.list_ancestors(process_id),
+                      std::inserter(reaper_ids, reaper_ids.end()));
+    for (auto ids = read_process_ids(process_id); ids; ids = read_process_ids(ids->parent_id)) {
+      reaper_ids.insert(ids->parent_id);
+    }
+  }
+  for (const pid_t process_id : orphan_ids) {
+    if (const auto ids = read_process_ids(process_id);
+        ids && reaper_ids.contains(ids->parent_id) && !reaper_ids.contains(process_id)) {
+      deny_process_tree(process_id);
+    }
+  }
+}
+
+void LostLockBarrier::publish_denied_process(pid_t process_id) {
+  table_.get_record().set_entry(EntryKind::kDeniedProcess, 0, process_id,
+                                read_start_time(process_id).value_or(0s).count());
+}
+
+void LostLockBarrier::erase_denied_process(pid_t process_id) {
+  denied_processes_.erase(process_id);
+  unwatched_processes_.erase(process_id);
+  replaced_processes_.erase(process_id);
+  table_.get_record().erase_entry(EntryKind::kDeniedProcess, 0, process_id);
 }
 
 // Reads no event, because the successor in a live upgrade calls it before the commit.
@@ -312,17 +364,31 @@ void LostLockBarrier::apply_process_events() {
   while (const std::optional<pid_t> process_id = processes_.take_exited_process()) {
     exited_ids.push_back(*process_id);
   }
-  if (forks_) {
-    forks_->read_forks(std::bind_front(&LostLockBarrier::apply_fork, this));
+  if (const std::optional<Duration> drop_time =
+          forks_ ? forks_->read_forks(std::bind_front(&LostLockBarrier::apply_fork, this))
+                 : std::nullopt) {
+    record_unknown_origins([&](pid_t id) { return read_start_time(id) >= drop_time; });
   }
+  std::ranges::copy(replaced_processes_, std::back_inserter(exited_ids));
   for (const pid_t process_id : exited_ids) {
-    denied_processes_.erase(process_id);
-    unwatched_processes_.erase(process_id);
-    table_.get_record().erase_entry(EntryKind::kDeniedProcess, 0, process_id);
+    erase_denied_process(process_id);
   }
 }
 
+void LostLockBarrier::record_unknown_origins(const std::function<bool(pid_t)>& has_missed_fork) {
+  for (const pid_t process_id : list_processes()) {
+    if (process_id != ::getpid() && has_missed_fork(process_id)) {
+      lineage_.add_process(process_id, ProcessLineage::kUnknownParent);
+    }
+  }
+  deny_descendants();
+  deny_possible_orphans();
+}
+
 void LostLockBarrier::apply_fork(pid_t child_id, pid_t parent_id) {
+  if (replaced_processes_.contains(child_id)) {
+    erase_denied_process(child_id);
+  }
   lineage_.add_process(child_id, parent_id);
   if (denied_processes_.contains(parent_id)) {
     deny_process_tree(child_id);
@@ -388,7 +454,7 @@ void LostLockBarrier::publish_state() {
     record.set_entry(EntryKind::kLostLock, inode, file_handle);
   }
   for (const pid_t process_id : denied_processes_) {
-    record.set_entry(EntryKind::kDeniedProcess, 0, process_id);
+    publish_denied_process(process_id);
   }
   for (const pid_t process_id : unscanned_processes_) {
     record.set_entry(EntryKind::kUnscannedProcess, 0, process_id);
@@ -402,34 +468,23 @@ void LostLockBarrier::recover_state() {
     descriptions_.emplace(entry.inode, entry.key);
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kDeniedProcess)) {
-    denied_processes_.insert(static_cast<pid_t>(entry.key));
+    const auto process_id = static_cast<pid_t>(entry.key);
+    const Duration start_time(entry.value);  // Release 1.3.0 stores 0.
+    denied_processes_.insert(process_id);
+    if (start_time != 0s && read_start_time(process_id).value_or(start_time) != start_time) {
+      replaced_processes_.insert(process_id);
+    }
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnscannedProcess)) {
     unscanned_processes_.insert(static_cast<pid_t>(entry.key));
   }
   const Result<FileDescriptor> socket = duplicate_fork_socket(supervisor_id_);
+  // The crashed daemon had a socket of its own, whose events are lost.
   if (socket && !is_fork_socket_subscribed(socket->get()) && lineage_.get_process_count() > 0) {
-    deny_possible_orphans();
+    const std::vector<pid_t> known_ids = lineage_.list_processes();
+    record_unknown_origins([&](pid_t id) { return !std::ranges::binary_search(known_ids, id); });
   }
   resume_classification();
-}
-
-// The crashed daemon had a socket of its own, whose events are lost. An orphan of a denied process
-// is now the child of one of its ancestors.
-void LostLockBarrier::deny_possible_orphans() {
-  std::set<pid_t> reaper_ids;
-  for (const pid_t process_id : denied_processes_) {
-    std::ranges::copy(lineage_.list_ancestors(process_id),
-                      std::inserter(reaper_ids, reaper_ids.end()));
-  }
-  const std::vector<pid_t> known_ids = lineage_.list_processes();
-  for (const pid_t reaper_id : reaper_ids) {
-    for (const pid_t child_id : list_child_processes(reaper_id)) {
-      if (!std::ranges::binary_search(known_ids, child_id)) {
-        deny_process_tree(child_id);
-      }
-    }
-  }
 }
 
 }  // namespace rollfs

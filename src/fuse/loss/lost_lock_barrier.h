@@ -61,13 +61,19 @@ class LostLockBarrier {
   Task<> wait_for_scan(pid_t process_id, TimePoint deadline = TimePoint::max());
   Task<> scan_process(pid_t process_id);
   void deny_process_tree(pid_t process_id);
+  void deny_holder(pid_t process_id);
+  void deny_descendants();  // Of all denied processes.
   void deny_possible_orphans();
+  void publish_denied_process(pid_t process_id);
+  void erase_denied_process(pid_t process_id);
 
   Result<> subscribe_to_forks();
   Task<> monitor_forks();
   Task<> monitor_exits();
   void apply_process_events();
   void apply_fork(pid_t child_id, pid_t parent_id);
+  // For the processes that `has_missed_fork` selects.
+  void record_unknown_origins(const std::function<bool(pid_t)>& has_missed_fork);
 
   dev_t device_number_;
   pid_t supervisor_id_;  // 0 once `forks_` has the socket of the supervisor, or cannot get it.
@@ -80,6 +86,9 @@ class LostLockBarrier {
   std::set<pid_t> denied_processes_;
   ProcessWatcher processes_;             // Watches those, since identifiers are reused,
   std::set<pid_t> unwatched_processes_;  // except these.
+  // These have exited while no daemon ran, and their identifiers are in use again. They stay denied
+  // until their forks have been read.
+  std::set<pid_t> replaced_processes_;
   std::optional<ForkMonitor> forks_;
   ProcessLineage lineage_{table_.get_record()};
 

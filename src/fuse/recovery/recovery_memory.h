@@ -51,7 +51,7 @@ enum class EntryKind : uint32_t {
   kFcntlOwner,        // The owner, and the file handle.
   kFlockOwner,        // The same.
   kLostLock,          // The file handle.
-  kDeniedProcess,     // The process identifier. The inode is 0.
+  kDeniedProcess,     // The process identifier, and its start time or 0. The inode is 0.
   kLostChange,        // 0, and the error code above the 32 bits of the handle limit.
   kLostStores,        // 0.
   kNotifiedHandle,    // The serial number of the handle.
