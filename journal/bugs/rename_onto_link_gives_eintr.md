@@ -6,8 +6,9 @@
 
 **Cause:** The daemon refuses the revalidation, to keep a possible mount on its dentry.
 
-**Fix:** None yet.
+**Fix:** Only a mountpoint on this filesystem counts. One with the same name in another directory of the volume still causes the error. The paths in the mount table
+and in the inode table can differ during a move, and a wrong match would detach the mount.
 
 **Cost:** None.
 
-**Test:** `known_issues/names/rename_onto_link_gives_eintr.py`.
+**Test:** `regressions/names/rename_onto_link_gives_eintr.py`. `known_issues/names/rename_beside_mountpoint_gives_eintr.py` shows the rest.

@@ -39,6 +39,12 @@ void AttributeTracker::record_reply(const fuse_attr& attributes, EventNumber rep
   expect_permissions(extract_permissions(attributes), reply, is_forced);
 }
 
+void AttributeTracker::record_local_change(const fuse_attr& attributes, EventNumber reply) {
+  const bool had_original_permissions = has_original_permissions_;
+  record_reply(attributes, reply, /*is_forced=*/true);
+  has_original_permissions_ = had_original_permissions;
+}
+
 void AttributeTracker::expect_permissions(const Permissions& permissions, EventNumber reply,
                                           bool is_forced) {
   const bool keeps_ownership = permissions_.has_same_ownership(permissions);

@@ -30,6 +30,8 @@ class AttributeTracker {
 
   // Call for each later reply with attributes. `is_forced` marks that to a SETATTR.
   void record_reply(const fuse_attr& attributes, EventNumber reply, bool is_forced = false);
+  // The same for the reply to a chmod() or chown(), which the kernel orders with its own checks.
+  void record_local_change(const fuse_attr& attributes, EventNumber reply);
   // Call when the replies from `reply` on will have `permissions`.
   void expect_permissions(const Permissions& permissions, EventNumber reply,
                           bool is_forced = false);
@@ -58,7 +60,7 @@ class AttributeTracker {
   [[nodiscard]] bool is_inherited() const {
     return permissions_.mode == 0 && !has_locked_ownership_;
   }
-  // True if the kernel has never been given other permissions than get_permissions().
+  // True if the kernel has been given other permissions only by record_local_change().
   [[nodiscard]] bool has_original_permissions() const { return has_original_permissions_; }
   // True if only SETATTR replies have changed the owner or the group. The kernel stores those under
   // the lock that its next check of the owner needs.

@@ -37,6 +37,12 @@ KernelInodeId find_owned_inode(const Request& request) {
   }
 }
 
+// The kernel can discard the LOOKUP `reply`, and checks the sticky bit against the stored owner.
+bool has_unstored_owner(const AttributeTracker& tracker, const Reply& reply) {
+  return !tracker.has_stored_ownership() ||
+         tracker.get_permissions().user_id != std::get<fuse_entry_out>(reply.body).attr.uid;
+}
+
 // The attributes of a directory need more locks, and the access rules of a file its whole record.
 Task<Result<Permissions>> read_permissions(Filesystem& filesystem, InodeId id, bool is_directory) {
   if (is_directory) {
@@ -70,8 +76,9 @@ bool PermissionSynchronizer::needs_preparation(const PendingRequest& request,
   }
   if (request.header.opcode == FUSE_LOOKUP && !can_inspect_all_callers_) {
     const KernelInode& inode = dependencies_.table.get_inode(request.entry_inode);
-    return inode.lookup_count > 1 && (inode.is_directory || inode.open_count > 0) &&
-           inode.metadata.attributes.is_inherited();
+    return inode.lookup_count > 1 && (inode.metadata.attributes.is_inherited()
+                                          ? inode.is_directory || inode.open_count > 0
+                                          : has_unstored_owner(inode.metadata.attributes, *reply));
   }
   return request.header.opcode == FUSE_GETATTR && !request.is_size_query() &&
          !reply->has_outdated_size &&
@@ -85,7 +92,11 @@ Task<bool> PermissionSynchronizer::prepare_reply(PendingRequest& request, Result
   }
   request.has_refreshed_permissions = true;
   if (request.header.opcode == FUSE_LOOKUP) {  // Its caller can hold a lock on the path.
-    co_await read_inherited_ownership(request.entry_inode, /*may_walk_path=*/false);
+    if (get_tracker(request.entry_inode).is_inherited()) {
+      co_await read_inherited_ownership(request.entry_inode, /*may_walk_path=*/false);
+    } else {
+      co_await store_permissions(request.entry_inode, /*may_walk_path=*/false);
+    }
     co_return false;
   }
   const KernelInodeId inode = request.header.nodeid;

@@ -25,6 +25,11 @@ class CallerPermissions {
   std::optional<bool> is_in_group(uint32_t group_id);
   // As capable(). False if it is unknown.
   bool has_global_capability(uint32_t capability);
+  // Unknown credentials of a visible thread are those of overlayfs, which has checked its own
+  // caller, or of nfsd. Those of any other thread can be user ID 0 without a capability.
+  [[nodiscard]] bool is_thread_visible() const { return !read_thread_status(header_.pid).empty(); }
+  // True if a check that returns nothing may count as passed.
+  [[nodiscard]] bool is_trusted_root() const { return header_.uid == 0 && is_thread_visible(); }
 
  private:
   [[nodiscard]] bool is_permitted_by_mode(const AccessRules& rules, uint32_t access_mask) const;

@@ -1,8 +1,10 @@
 #include "fuse/caller/process_scan.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -81,10 +83,27 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
   return uses;
 }
 
-bool contains_text(const Path& path, const std::string& text) {
-  std::string content;
-  std::getline(std::ifstream(path), content, '\0');
-  return content.find(text) != std::string::npos;
+// The parent of a mount can be outside the root of the process, and so absent from its table.
+bool has_mountpoint(const Path& mount_table, dev_t device, const std::string& suffix) {
+  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
+  std::set<int> candidate_parent_ids;
+  std::set<int> foreign_ids;
+  std::ifstream lines(mount_table);
+  for (std::string line; std::getline(lines, line);) {
+    int id = 0;
+    int parent_id = 0;
+    std::string mounted_device;
+    std::string root;
+    std::string mountpoint;
+    std::istringstream(line) >> id >> parent_id >> mounted_device >> root >> mountpoint;
+    if (mountpoint.ends_with(suffix)) {
+      candidate_parent_ids.insert(parent_id);
+    }
+    if (mounted_device != device_text) {
+      foreign_ids.insert(id);
+    }
+  }
+  return !std::ranges::includes(foreign_ids, candidate_parent_ids);
 }
 
 }  // namespace
@@ -146,13 +165,12 @@ bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number) {
          });
 }
 
-bool may_be_mountpoint(const std::string& name) {
+bool may_be_mountpoint(dev_t device, const std::string& name) {
   std::string suffix = "/";
   for (const char character : name) {
     const bool is_escaped = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
     suffix += is_escaped ? fmt::format("\\{:03o}", int{character}) : std::string(1, character);
   }
-  suffix += ' ';
   std::set<std::pair<Path, Path>> visited_roots;  // The table omits the mounts outside the root.
   return std::ranges::any_of(list_processes(), [&](pid_t process_id) {
     const Path directory = Path("/proc") / std::to_string(process_id);
@@ -161,7 +179,7 @@ bool may_be_mountpoint(const std::string& name) {
                .emplace(std::filesystem::read_symlink(directory / "ns/mnt", error),
                         std::filesystem::read_symlink(directory / "root", error))
                .second &&
-           contains_text(directory / "mounts", suffix);
+           has_mountpoint(directory / "mountinfo", device, suffix);
   });
 }
 

@@ -41,6 +41,18 @@ std::optional<std::array<NameView, 2>> decode_renamed_names(const Request& reque
                     NameView{request.get_argument<fuse_rename_in>().newdir, names.read_string()}};
 }
 
+// True if the caller of `request` holds s_vfs_rename_mutex, or one of `parents` exclusively.
+bool holds_move_lock(const Request& request, const std::set<KernelInodeId>& parents) {
+  constexpr std::array kChanges{FUSE_CREATE,  FUSE_MKNOD,   FUSE_MKDIR,    FUSE_SYMLINK,
+                                FUSE_LINK,    FUSE_UNLINK,  FUSE_RMDIR,    FUSE_RENAME,
+                                FUSE_RENAME2, FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR,
+                                FUSE_FSYNCDIR};
+  const std::optional<std::array<NameView, 2>> names = decode_renamed_names(request);
+  return (names && names->front().parent != names->back().parent) ||
+         (parents.contains(request.header.nodeid) &&
+          std::ranges::count(kChanges, request.header.opcode) > 0);
+}
+
 }  // namespace
 
 void DirectoryMover::watch_directory(InodeId id) {
@@ -97,6 +109,50 @@ Task<> DirectoryMover::move_directory(InodeId id) {
   }
 }
 
+// A request that has arrived has all its kernel locks, so it does not wait for this LOOKUP.
+Task<bool> DirectoryMover::wait_for_lock_holders(const PendingRequest& request, InodeId id) {
+  std::set<KernelInodeId> parents;
+  for (const Move* move : running_moves_) {
+    if (move->pin->directory == id) {
+      parents.insert(move->old_parents.begin(), move->old_parents.end());
+    }
+  }
+  parents.erase(request.header.nodeid);
+  const auto find_holder = [&] {
+    const auto holder =
+        std::find_if(dependencies_.requests.begin(), request.position, [&](const auto& other) {
+          return other.state == RequestState::kRunning && holds_move_lock(other, parents);
+        });
+    return holder == request.position ? 0 : holder->header.nodeid;
+  };
+  if (parents.empty() || request.worker_job || find_holder() == 0) {
+    co_return false;
+  }
+  count_probe("fuse.lookup_waited_for_move_locks");
+  waiting_request_ids_.insert(request.header.unique);
+  const ScopeExit end_wait([&] { waiting_request_ids_.erase(request.header.unique); });
+  std::set<KernelInodeId> locked_parents;
+  for (KernelInodeId parent = find_holder(); parent != 0 && request.state == RequestState::kRunning;
+       parent = find_holder()) {
+    locked_parents.insert(parent);
+    co_await sleep_for(dependencies_.loop, kPollInterval);
+  }
+  // The callers release their locks only when they have processed their replies.
+  const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(locked_parents);
+  co_await barrier->wait_until(dependencies_.loop.get_time() + kMoveTimeout);
+  co_return true;
+}
+
+std::shared_ptr<WorkerThreads::Job> DirectoryMover::start_lock_barrier(
+    std::set<KernelInodeId> parents) const {
+  return dependencies_.workers.start_job(
+      [channel = dependencies_.channel, parents = std::move(parents)] {
+        for (const KernelInodeId parent : parents) {
+          channel.wait_for_inode_lock(parent);
+        }
+      });
+}
+
 Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
   const InodeId id = pin->directory;
   DirectoryLocation location = CO_TRY(co_await locate_directory(id));
@@ -133,7 +189,13 @@ Task<Result<>> DirectoryMover::start_move(std::shared_ptr<NamePin> pin) {
 Task<> DirectoryMover::run_move(Move move) {
   NamePin& pin = *move.pin;
   NamePins& pins = dependencies_.pins;
+  running_moves_.push_back(&move);
+  const ScopeExit end_move([&] { std::erase(running_moves_, &move); });
   while (pin.target) {
+    move.old_parents.insert(pin.parents.begin(), pin.parents.end());
+    if (const Name* name = find_name(pin.directory)) {
+      move.old_parents.insert(name->parent);
+    }
     const Name target = *pin.target;
     if (const NamePin* occupant = pins.find_pin(target).get();
         occupant == nullptr || occupant == &pin) {
@@ -213,11 +275,7 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
   }
   if (!parents.empty()) {
     const std::shared_ptr<WorkerThreads::Job> barrier =
-        dependencies_.workers.start_job([channel = dependencies_.channel, parents] {
-          for (const KernelInodeId parent : parents) {
-            channel.wait_for_inode_lock(parent);
-          }
-        });
+        start_lock_barrier({parents.begin(), parents.end()});
     while (!barrier->is_finished()) {
       pin.is_waiting_for_lock = !co_await barrier->wait_until(check_deadline(move));
     }
@@ -230,7 +288,7 @@ Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
     const TimePoint start_time = dependencies_.loop.get_time();
     co_await job->wait_until(check_deadline(move));
     pin.is_waiting_for_lock = dependencies_.worker.is_waiting_for_lock(key);
-    if (!is_timed && !pin.is_waiting_for_lock) {
+    if (!is_timed && !pin.is_waiting_for_lock && waiting_request_ids_.empty()) {
       move.deadline += dependencies_.loop.get_time() - start_time;  // Only kernel waits count.
     }
   }
@@ -256,7 +314,7 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
     if (request.state != RequestState::kRunning || header.opcode == FUSE_GETATTR ||
         header.opcode == FUSE_RENAME || header.opcode == FUSE_RENAME2 ||
         header.opcode == FUSE_RMDIR || request.arrival_time > start_time + (kMoveTimeout / 2) ||
-        is_handle_lookup(request)) {
+        is_handle_lookup(request) || waiting_request_ids_.contains(header.unique)) {
       return false;
     }
     return std::ranges::count(pin.parents, header.nodeid) > 0 ||
@@ -276,7 +334,7 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
     return request.state == RequestState::kWaiting || is_handle_lookup(request);
   };
   const bool has_independent_holder =
-      pin.is_waiting_for_lock && !is_changing_directories() &&
+      pin.is_waiting_for_lock && !is_changing_directories() && waiting_request_ids_.empty() &&
       std::ranges::none_of(dependencies_.requests, may_wait_for_move);
   if (now < start_time + kStalledCallTimeout &&
       (has_independent_holder || std::ranges::any_of(dependencies_.requests, may_hold_lock) ||

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "fs/filesystem.h"
 #include "fuse/names/name_pins.h"
@@ -38,6 +39,10 @@ class DirectoryMover {
   void restore_dentries(const Request& request);
   // See KernelCache::follow_directory().
   Task<> move_directory(InodeId id);
+  // Call before the LOOKUP `request` finds the directory `id`. If its reply must move the dentry,
+  // the kernel only tries the locks for that, and otherwise gives ESTALE. Returns true after a wait
+  // for the earlier requests that hold those locks.
+  Task<bool> wait_for_lock_holders(const PendingRequest& request, InodeId id);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
   [[nodiscard]] bool is_changing_directories() const { return !list_changes().empty(); }
   // Registers such a call in both parents while the result exists.
@@ -49,7 +54,8 @@ class DirectoryMover {
   struct Move {
     std::shared_ptr<NamePin> pin;
     TimePoint start_time;
-    TimePoint deadline;  // The pin is lifted then.
+    TimePoint deadline;                   // The pin is lifted then.
+    std::set<KernelInodeId> old_parents;  // The dentry is in one of these.
     int lookup_count = 0;
   };
 
@@ -63,6 +69,9 @@ class DirectoryMover {
   // A rename of an ancestor can make the lookup of `target` fail, or find another directory.
   void finish_move(InodeId id, const Name& target, bool was_found);
   Task<bool> move_dentry(Move& move, Name name);
+  // The job ends when it has passed the kernel's lock of each of `parents`.
+  [[nodiscard]] std::shared_ptr<WorkerThreads::Job> start_lock_barrier(
+      std::set<KernelInodeId> parents) const;
   Task<int> run_lookup(Move& move, Name name);
   // Lifts the pin of an overdue move. Returns the time of the next check.
   TimePoint check_deadline(Move& move) const;
@@ -79,6 +88,8 @@ class DirectoryMover {
   Dependencies dependencies_;
   DirectoryLocator* locator_ = nullptr;
   std::vector<std::weak_ptr<std::vector<KernelInodeId>>> changes_;  // Registered ones.
+  std::vector<const Move*> running_moves_;
+  std::set<uint64_t> waiting_request_ids_;  // In wait_for_lock_holders().
   TaskScope moves_;
 };
 

@@ -31,6 +31,26 @@ bool reads_access_acl(const Request& request) {
              kAccessAclXattr;
 }
 
+// True if `request` itself has made every change from `before` to `after`.
+bool explains_permissions(const Request& request, const Permissions& before,
+                          const fuse_attr& after) {
+  if (request.header.opcode != FUSE_SETATTR || request.worker_job) {
+    return false;
+  }
+  const uint32_t flags = request.get_argument<fuse_setattr_in>().valid;
+  return ((flags & FATTR_MODE) != 0 || ((before.mode ^ after.mode) & ~(S_ISUID | S_ISGID)) == 0) &&
+         ((flags & FATTR_UID) != 0 || before.user_id == after.uid) &&
+         ((flags & FATTR_GID) != 0 || before.group_id == after.gid);
+}
+
+// With a stored link count of 0, a running link() fails without a request.
+bool would_fail_link(const Request& request, const KernelInode& inode,
+                     const fuse_attr& attributes) {
+  return attributes.nlink == 0 && request.header.opcode == FUSE_GETATTR && !request.worker_job &&
+         inode.open_count == 0 && !inode.is_directory &&
+         inode.metadata.attributes.has_stored_permissions();
+}
+
 // For the reply from which the kernel creates the inode.
 void begin_tracking(MetadataState& state, const fuse_attr& attributes) {
   state.attributes = AttributeTracker(attributes);
@@ -186,17 +206,21 @@ void KernelMetadataCache::record_attributes(const Request& request, Reply& reply
     return;
   }
   if (attributes != nullptr) {
-    state.attributes.record_reply(*attributes, replies_.get_next_event(),
-                                  request.header.opcode == FUSE_SETATTR);
+    if (explains_permissions(request, state.attributes.get_permissions(), *attributes)) {
+      state.attributes.record_local_change(*attributes, replies_.get_next_event());
+    } else {
+      state.attributes.record_reply(*attributes, replies_.get_next_event(),
+                                    request.header.opcode == FUSE_SETATTR);
+    }
     if (is_blocked(inode)) {
       // No path walk may omit its GETATTR. See defer_storing().
       reply.max_attribute_duration = 0s;
       if (!request.worker_job || may_resume_timeout(inode)) {
         channel_.invalidate_attributes(inode);
       }
-    } else if (reply.has_outdated_size) {
+    } else if (reply.has_outdated_size || would_fail_link(request, known_inode, *attributes)) {
       reply.max_attribute_duration = 0s;
-      discard_attributes(inode);  // See ReplySizeGuard.
+      discard_attributes(inode);  // See ReplySizeGuard. stat() still returns the reply.
     } else if (!state.attributes.has_stored_attributes()) {
       reply.max_attribute_duration = 0s;
       defer_storing(request, reply, inode);

@@ -39,6 +39,14 @@ void NameInvalidator::release_nameless_inode(KernelInodeId inode) {
   }
 }
 
+Task<> NameInvalidator::prune_unused_inode(KernelInodeId inode) {
+  if (const KernelInode& state = table_.get_inode(inode);
+      state.lookup_count > 0 && state.open_count == 0 && !is_stopped_) {
+    std::ignore = co_await call_on_worker(
+        workers_, [channel = channel_, inode] { return channel.prune_inodes(std::array{inode}); });
+  }
+}
+
 Task<bool> NameInvalidator::try_pass_parent_locks(std::vector<Name> names) {
   constexpr Duration kTimeout = 50ms;
   const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job([channel = channel_, names] {
@@ -174,7 +182,7 @@ Task<> NameInvalidator::release_queued_inodes() {
 std::vector<KernelInodeId> NameInvalidator::list_named_inodes(
     const std::vector<QueuedInode>& queued_inodes) const {
   std::vector<KernelInodeId> inodes;
-  for (const auto& [inode, id, was_postponed] : queued_inodes) {
+  for (const auto& [inode, id, was_postponed, is_inherited] : queued_inodes) {
     if (table_.get_inode(inode).id == id && !table_.get_inode(inode).names.empty()) {
       inodes.push_back(inode);
     }
@@ -196,7 +204,8 @@ void NameInvalidator::postpone_closed_files(std::vector<QueuedInode>& inodes) {
   const auto postponed = std::ranges::partition(inodes, [&](const QueuedInode& queued) {
     const KernelInode& state = table_.get_inode(queued.inode);
     return queued.was_postponed || state.id != queued.id || state.names.empty() ||
-           !state.is_unlinked || state.is_directory || state.open_count > 0;
+           !(state.is_unlinked || queued.is_inherited) || state.is_directory ||
+           state.open_count > 0;
   });
   if (!postponed.empty()) {
     postponements_.spawn(requeue_inodes(
@@ -270,7 +279,8 @@ void NameInvalidator::save_state(SnapshotWriter& writer) const {
 void NameInvalidator::restore_state(SnapshotReader& reader) {
   for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
     if (reader.require(inode < table_.get_id_limit(), "a released inode is unknown")) {
-      queued_inodes_.push_back({inode, table_.get_inode(inode).id});
+      queued_inodes_.push_back(
+          {.inode = inode, .id = table_.get_inode(inode).id, .is_inherited = true});
     }
   }
   reader.read_into(running_batches_);

@@ -35,6 +35,8 @@ class NameInvalidator {
   void release_name(NameView name);
   // Gives an orphan without a dentry a temporary one, whose removal ends its inotify watches.
   void release_nameless_inode(KernelInodeId inode);
+  // Returns when the kernel has dropped `inode`, unless that is in use.
+  Task<> prune_unused_inode(KernelInodeId inode);
   // Takes the kernel's lock of each parent through a notification, which needs no access to the
   // mount. Returns false if that blocks.
   Task<bool> try_pass_parent_locks(std::vector<Name> names);
@@ -56,6 +58,7 @@ class NameInvalidator {
     KernelInodeId inode = 0;
     InodeId id;
     bool was_postponed = false;
+    bool is_inherited = false;  // The handover state lacks KernelInode::is_unlinked.
   };
   using InodeBatchList = std::list<std::vector<QueuedInode>>;
 

@@ -118,6 +118,13 @@ Task<Result<Reply>> Operations::read_attributes(Request& request) {
                         !request.worker_job) {
                       attributes.size = 1;
                     }
+                    // A running link() can have found the file by that name. See NameInvalidator.
+                    if (const KernelInode& file = table_.get_inode(inode);
+                        attributes.link_count == 0 && request.worker_job && !file.is_directory &&
+                        file.open_count == 0 && !file.names.empty()) {
+                      attributes.link_count = 1;
+                      attributes.max_cache_duration = 0s;
+                    }
                     return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
                                  .max_attribute_duration = get_attribute_duration(attributes)};
                   });
@@ -183,7 +190,8 @@ Task<Result<>> Operations::correct_privilege_removal(const Request& request, Ino
   co_return {};
 }
 
-// A write sends it only to remove capabilities, or before it clears the set-ID bits itself.
+// A write sends it only to remove capabilities, or before it clears the set-ID bits itself. So
+// beside a writable descriptor, that of an uninspectable user other than the owner changes nothing.
 Task<Result<bool>> Operations::is_from_chown(const Request& request, InodeId id) {
   const fuse_in_header& header = request.header;
   if (const std::optional<bool> is_chown = co_await is_in_chown(workers_, header.pid)) {
@@ -193,10 +201,8 @@ Task<Result<bool>> Operations::is_from_chown(const Request& request, InodeId id)
     }
     co_return *is_chown;
   }
-  const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
-  const std::optional<Permissions> ownership = get_tracker(header.nodeid).get_locked_ownership();
-  co_return !xattrs.contains(kCapabilitiesXattr) && ownership &&
-      (header.uid == 0 || header.uid == ownership->user_id);
+  co_return open_files_.get_open_counts(id).writable == 0 || header.uid == 0 ||
+      header.uid == CO_TRY(co_await filesystem_.get_attributes(id)).user_id;
 }
 
 Task<Result<Reply>> Operations::read_symlink(Request& request) {

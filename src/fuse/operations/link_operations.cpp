@@ -27,13 +27,13 @@ Task<Result<Reply>> Operations::link(Request& request) {
   const NameView target{request.header.nodeid, arguments.read_string()};
   const uint32_t thread_id = request.header.pid;
   const std::optional<LinkRetries::Source> source =
-      link_retries_.end_retry(thread_id, table_.get_inode(inode).id, target);
+      link_retries_.end_retry(request.header, table_.get_inode(inode).id, target);
   const InodeId id = CO_TRY(resolve_inode(inode));
   Result<Entry> entry = co_await add_link(
       request, id, target.text,
       std::bind_front(&Operations::check_link_source, this, std::cref(request), inode));
   if (is_missing(entry) && !source && thread_id != 0) {
-    link_retries_.begin_retry(thread_id, target);
+    link_retries_.begin_retry(request.header, target);
     co_return make_error(ESTALE);
   }
   // The call can have used another cached name, or a descriptor, if it is no retry after all.

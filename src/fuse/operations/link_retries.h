@@ -20,14 +20,17 @@ class LinkRetries {
 
   explicit LinkRetries(EventLoop& loop) : loop_(loop) {}
 
-  void begin_retry(uint32_t thread_id, NameView target);
+  void begin_retry(const fuse_in_header& header, NameView target);
   // Call for a LOOKUP that has found a non-directory.
   void record_lookup(uint32_t thread_id, InodeId parent, std::string_view name, InodeId id);
   // Call for each LINK of `id`. Returns nothing unless that is a retry.
-  std::optional<Source> end_retry(uint32_t thread_id, InodeId id, NameView target);
+  std::optional<Source> end_retry(const fuse_in_header& header, InodeId id, NameView target);
+  // True if a LINK is expected, which another daemon would not take for a retry.
+  [[nodiscard]] bool has_recent_retry() const;
 
  private:
   struct Retry {
+    uint64_t request_id = 0;  // Of the first attempt, which can be executed again.
     Name target;
     TimePoint expiry;
     std::vector<Source> lookups;  // The latest first.

@@ -85,6 +85,11 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     drop_entry();
     co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
   }
+  if (entry && S_ISDIR(entry->attributes.mode) &&
+      co_await directory_mover_.wait_for_lock_holders(get_pending_request(request), *id)) {
+    drop_entry();
+    co_return co_await lookup_name(request, name, ignores_pin, checked_inode);
+  }
   if (id && (id != checked_inode || is_check_overtaken(request, full_name, *id))) {
     std::vector<Name> other_names = list_other_names(request, full_name, *id);
     if (const std::optional<Name> source =

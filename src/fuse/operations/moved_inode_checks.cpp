@@ -121,7 +121,8 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
         (!keeps_names || file.link_count > 1) &&
         (!caller.is_renaming ||
          co_await call_on_worker(workers_,
-                                 std::bind_front(may_be_mountpoint, std::string(name.text))))) {
+                                 std::bind_front(may_be_mountpoint, worker_.get_device_number(),
+                                                 std::string(name.text))))) {
       if (caller.is_renaming) {
         resolved_names_.exclude_names(thread_id, file.id, other_names);
       } else if (!keeps_names) {

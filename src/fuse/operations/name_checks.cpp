@@ -10,6 +10,9 @@ namespace rollfs {
 
 NameCheck NameChecker::make_check(NameView name) {
   CheckedName& checked = names_.at(name_count_++) = {name};
+  if (header_.uid == 0) {
+    checked.reported_user_id = get_tracker(name).get_permissions().user_id;
+  }
   return [this, &checked](const AccessRules& directory, const Permissions* file) {
     return check_name(checked, directory, file);
   };
@@ -30,7 +33,7 @@ Result<uint32_t> NameChecker::check_name(CheckedName& checked, const AccessRules
     const std::optional<bool> is_permitted = checked.kernel_check == KernelCheck::kValid
                                                  ? true
                                                  : caller_.may_access(directory, W_OK | X_OK);
-    if (!is_permitted.value_or(!is_outdated || header_.uid == 0)) {
+    if (is_permitted ? !*is_permitted : is_outdated && !caller_.is_trusted_root()) {
       count_probe("fuse.outdated_permission_refused");
       return make_error(is_permitted.has_value() && is_outdated ? EACCES : ESTALE);
     }
@@ -45,7 +48,7 @@ Result<uint32_t> NameChecker::check_name(CheckedName& checked, const AccessRules
 
 Result<> NameChecker::check_sticky_removal(const CheckedName& checked, const Permissions& file) {
   const std::optional<bool> is_capable = caller_.has_capability(CAP_FOWNER, file);
-  if (is_capable.value_or(header_.uid == 0)) {
+  if (is_capable ? *is_capable : caller_.is_trusted_root()) {
     return {};
   }
   // Overlayfs replaces a whiteout with the user ID of its caller and the capabilities of its
@@ -57,8 +60,10 @@ Result<> NameChecker::check_sticky_removal(const CheckedName& checked, const Per
     return make_error(ESTALE);
   }
   // The kernel has permitted the call for the owner that it has stored.
-  const AttributeTracker& tracker =
-      table_.get_inode(table_.find_name(checked.name)).metadata.attributes;
+  if (header_.uid == 0) {
+    return checked.reported_user_id != 0 ? Result<>() : make_error(ESTALE);
+  }
+  const AttributeTracker& tracker = get_tracker(checked.name);
   return tracker.has_original_permissions() && tracker.get_permissions().user_id == file.user_id
              ? Result<>()
              : make_error(EPERM);
@@ -75,11 +80,11 @@ Result<uint32_t> NameChecker::get_forbidden_bits(const Permissions& directory,
     return 0U;
   }
   const std::optional<bool> is_capable = caller_.has_capability(CAP_FSETID, directory);
-  if (!is_capable && header_.uid != 0 && header_.opcode != FUSE_TMPFILE) {
+  const bool is_trusted = caller_.is_trusted_root();
+  if (!is_capable && !is_trusted && header_.opcode != FUSE_TMPFILE) {
     return make_error(ESTALE);
   }
-  return is_capable.value_or(header_.uid == 0 || kernel_check == KernelCheck::kValid) ? 0U
-                                                                                      : S_ISGID;
+  return is_capable.value_or(is_trusted || kernel_check == KernelCheck::kValid) ? 0U : S_ISGID;
 }
 
 }  // namespace rollfs

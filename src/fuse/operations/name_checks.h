@@ -21,9 +21,13 @@ class NameChecker {
  private:
   struct CheckedName {
     NameView name;
+    uint32_t reported_user_id = 0;  // The owner of its file when the request started.
     KernelCheck kernel_check = KernelCheck::kValid;  // The worst so far.
   };
 
+  [[nodiscard]] const AttributeTracker& get_tracker(NameView name) const {
+    return table_.get_inode(table_.find_name(name)).metadata.attributes;
+  }
   Result<uint32_t> check_name(CheckedName& checked, const AccessRules& directory,
                               const Permissions* file);
   Result<> check_sticky_removal(const CheckedName& checked, const Permissions& file);

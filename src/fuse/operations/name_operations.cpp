@@ -116,8 +116,11 @@ Task<Result<Reply>> Operations::create_temporary_file(Request& request) {
   file.check_name = checker.make_check({request.header.nodeid, {}});
   const Entry entry = CO_TRY(co_await filesystem_.create_temporary_file(parent, std::move(file)));
   const Reply reply = CO_TRY(add_entry(request, {}, entry));
-  co_return Reply{.body = CreateReply{std::get<fuse_entry_out>(reply.body),
-                                      make_open_reply(request.entry_inode)}};
+  CreateReply body{std::get<fuse_entry_out>(reply.body), make_open_reply(request.entry_inode)};
+  // No path finds this dentry. Overlayfs revalidates it for each later link, and no LOOKUP could
+  // tell which file it means.
+  body.entry.entry_valid = INT32_MAX;
+  co_return Reply{.body = body};
 }
 
 Task<Result<Reply>> Operations::create_special_file(Request& request) {

@@ -68,7 +68,9 @@ class Operations {
     retries_.end_all_retries();
     resolved_names_.displace_unmoved_names();
   }
-  [[nodiscard]] bool has_unfinished_renames() const { return retries_.has_unfinished_renames(); }
+  [[nodiscard]] bool has_unfinished_renames() const {
+    return retries_.has_unfinished_renames() || link_retries_.has_recent_retry();
+  }
   [[nodiscard]] ResolvedNames::State get_resolved_names() const {
     return resolved_names_.get_state();
   }

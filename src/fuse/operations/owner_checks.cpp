@@ -29,11 +29,14 @@ Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& inp
        ((file.mode & S_ISGID) != 0 &&
         ((file.mode & S_IXGRP) != 0 || (caller_.is_in_group(file.group_id) != true &&
                                         caller_.has_capability(CAP_FSETID, file) != true))));
-  if (changes_mode && caller_.may_act_as_owner(file) == false) {
+  if (changes_mode && !caller_.may_act_as_owner(file).value_or(caller_.is_thread_visible())) {
     return make_error(EPERM);
   }
-  // With unknown credentials, the kernel's check of a new owner or group counts for that too.
-  const bool clears_set_id_bits = changes_mode && input.valid == FATTR_KILL_SUIDGID;
+  // Through an overlay, its caller can be the owner.
+  const bool clears_set_id_bits =
+      changes_mode && input.valid == FATTR_KILL_SUIDGID &&
+      CallerPermissions(apply_thread_credentials(header_).value_or(header_))
+              .may_act_as_owner(file) != true;
   has_known_ownership_ &= !clears_set_id_bits;
   is_checked_under_lock_ &= !clears_set_id_bits;
   if (((clears_set_id_bits || needs_owner(input)) && !may_act_as_owner(file)) ||

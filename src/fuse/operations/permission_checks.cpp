@@ -43,8 +43,9 @@ Result<> Operations::check_attribute_access(const Request& request, const Attrib
     const bool may_have_lost_access =
         !checked.has_same_ownership(rules.permissions) ||
         (checked.mode & ~rules.permissions.mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0;
-    if (may_have_lost_access && checked.mode != 0 && request.header.uid != 0 &&
-        !CallerPermissions(request.header).may_access(rules, W_OK).has_value()) {
+    if (CallerPermissions caller(request.header); may_have_lost_access && checked.mode != 0 &&
+                                                  !caller.is_trusted_root() &&
+                                                  !caller.may_access(rules, W_OK).has_value()) {
       return make_error(ESTALE);
     }
   }
@@ -72,8 +73,8 @@ Result<> Operations::check_access(const Request& request, bool had_stored_permis
   }
   const uint32_t access_mask =
       is_open ? get_open_access_mask(request.get_argument<fuse_open_in>().flags) : W_OK;
-  const std::optional<bool> is_permitted =
-      CallerPermissions(request.header).may_access(rules, access_mask);
+  CallerPermissions caller(request.header);
+  const std::optional<bool> is_permitted = caller.may_access(rules, access_mask);
   // Only the kernel can check unknown credentials. It fetches the permissions first, unless it
   // takes the caller of a touch for the owner. After ESTALE it repeats the lookup and its check.
   const AttributeTracker& tracker = get_tracker(inode);
@@ -85,7 +86,8 @@ Result<> Operations::check_access(const Request& request, bool had_stored_permis
           ? has_same_owner && ((reported.mode ^ rules.permissions.mode) & relevant_bits) == 0
           : had_stored_permissions || (tracker.has_known_ownership() &&
                                        (tracker.get_changed_mode_bits() & relevant_bits) == 0);
-  if (is_permitted.value_or(is_kernel_check_valid || (request.header.uid == 0 && !admits_owner))) {
+  if (is_permitted ? *is_permitted
+                   : is_kernel_check_valid || (!admits_owner && caller.is_trusted_root())) {
     return {};
   }
   count_probe("fuse.outdated_permission_refused");

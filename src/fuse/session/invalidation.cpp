@@ -24,13 +24,24 @@ Task<> KernelSession::drop_clean_pages(InodeId id) {
 
 void KernelSession::recall_file(InodeId id) { writable_pages_.recall_file(table_.find_inode(id)); }
 
+// The other node may remove the file, and the kernel opens the handle of a cached inode with O_PATH
+// without a request.
 Task<> KernelSession::revoke_attributes(InodeId id) {
-  return metadata_cache_.revoke_attributes(id);
+  co_await metadata_cache_.revoke_attributes(id);
+  if (const KernelInodeId inode = table_.find_inode(id);
+      table_.is_exported() && !table_.get_inode(inode).is_directory) {
+    co_await names_.prune_unused_inode(inode);
+  }
 }
 
+// This lock precedes the removal of a directory.
 Task<> KernelSession::revoke_name(InodeId id) {
-  return metadata_cache_.revoke_name(id,
-                                     [this] { return directory_mover_.is_changing_directories(); });
+  co_await metadata_cache_.revoke_name(
+      id, std::bind_front(&DirectoryMover::is_changing_directories, &directory_mover_));
+  if (const KernelInodeId inode = table_.find_inode(id);
+      table_.is_exported() && table_.get_inode(inode).is_directory) {
+    co_await names_.prune_unused_inode(inode);
+  }
 }
 
 Task<> KernelSession::revoke_entries(InodeId directory) {

@@ -101,13 +101,15 @@ void KernelSession::discard_result(ScheduledRequest& request) {
 bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
   // Once a freeze is in force, a truncation waits for the thaw, and with it a flush of its file.
   const bool is_draining = mode_ == Mode::kDraining || change_drain_count_ > 0;
+  const fuse_in_header& header = to_pending(request).header;
+  const bool may_belong_to_retry = table_.get_inode(header.nodeid).is_directory ||
+                                   header.opcode == FUSE_GETATTR || header.opcode == FUSE_GETXATTR;
   // A running request can wait for a call that a worker makes through the mount.
   return mode_ != Mode::kSuspended &&
          ((is_draining && writable_pages_.is_needed_for_flush(to_pending(request))) ||
           (mode_ == Mode::kDraining &&
            open_files_.get_size_guard().blocks_size_change(to_pending(request))) ||
-          (is_draining && table_.get_inode(to_pending(request).header.nodeid).is_directory &&
-           is_finishing_retries()) ||
+          (is_draining && may_belong_to_retry && is_finishing_retries()) ||
           to_pending(request).worker_job);
 }
 

@@ -43,10 +43,10 @@ def check_case(
     kind: str,
     target_parent: str,
     flags: int,
-    prefix: str = "",
+    case_prefix: str = "",
     max_estale_count: int = MAX_ESTALE_COUNT,
 ) -> bool:
-    case = f"{prefix}{kind}-{target_parent}-{flags}"
+    case = f"{case_prefix}{kind}-{target_parent}-{flags}"
     names = [f"{case}/same/left", f"{case}/{target_parent}/right"]
     paths = [
         [cluster.get_path(index % NODE_COUNT, name) for name in names]
@@ -65,9 +65,11 @@ def check_case(
     has_moved = os.path.exists(paths[0][1]) and os.stat(paths[0][1]).st_ino == inode_number
     balance = counts["forward"] - counts["backward"]
     if flags == RENAME_EXCHANGE:
-        limit = MAX_ESTALE_SHARE * counts.total() if target_parent == "other" else max_estale_count
-        if kind == "directory" and counts["ESTALE"] <= limit:
-            del counts["ESTALE"]
+        estale_limit = (
+            MAX_ESTALE_SHARE * counts.total() if target_parent == "other" else max_estale_count
+        )
+        if kind == "directory" and counts["ESTALE"] <= estale_limit:
+            print(f"{case}: tolerated ESTALE count={counts.pop('ESTALE', 0)} {estale_limit=:.0f}")
         is_correct = balance % 2 == has_moved and counts.keys() <= {"forward", "backward"}
     else:
         is_correct = balance == has_moved and counts.keys() <= {"forward", "backward", "ENOENT"}

@@ -1,7 +1,8 @@
 """Callers outside the daemon's PID namespace get the results of a local filesystem.
 
 A user with CAP_FOWNER can change the mode after a remote chown, and the former owner cannot.
-chown(path, -1, -1) clears the set-ID bits. --control runs the daemon in their PID namespace.
+The owner's chown(path, -1, -1) clears the set-ID bits. --control runs the daemon in their PID
+namespace.
 """
 
 import os
@@ -35,6 +36,7 @@ def run_test() -> int:
         os.chown(cluster.get_path(0, "file"), USER_ID + 1, -1)
         actual = [change_mode_as_user(path, "666", "-all")]
         actual.append(change_mode_as_user(path, "600", "+fowner"))
+        os.chown(path, 0, -1)
         os.chmod(path, 0o6755)
         os.chown(path, -1, -1)
         actual.append(get_mode(path))
