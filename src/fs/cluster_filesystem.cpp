@@ -150,6 +150,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     watcher_.stop();
     CO_TRY(co_await scratch_.confirm_all_names());
     scratch_.stop();
+    times_.adopt_reported_changes();
     CO_TRY(co_await times_.publish_own_changes());
     co_await times_.stop();
     CO_TRY(co_await commit_deferred_writes());

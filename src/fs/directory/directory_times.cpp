@@ -301,6 +301,7 @@ Task<> DirectoryTimes::run_publication(InodeId id, Timestamp time) {
 }
 
 Task<Result<>> DirectoryTimes::publish_own_changes() {
+  exchange_.adopt_changes_of_departed_writers();
   const std::vector<ScratchTimeExchange::OwnChange> changes = exchange_.take_own_changes(0s);
   std::vector<Task<Result<>>> publications;
   publications.reserve(changes.size());

@@ -45,7 +45,10 @@ class DirectoryTimes : private LockHooks {
   // The caller holds no lock.
   Task<Result<>> publish_time(InodeId id, Timestamp time);
   // Publishes the scratch changes that are the last in their directory, as far as this node knows.
+  // Includes those of failed nodes that this one has reported.
   Task<Result<>> publish_own_changes();
+  // Precedes publish_own_changes() at an unmount: any writer may have failed unnoticed.
+  void adopt_reported_changes() { exchange_.adopt_reported_changes(0s); }
   // Sends the scratch changes to the other nodes without their delay, and publishes none of them.
   // For the pause of an upgrade, which publications would lengthen.
   void hand_over_scratch_changes();

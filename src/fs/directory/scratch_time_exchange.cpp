@@ -80,6 +80,7 @@ ScratchTimeExchange::ScratchTimes& ScratchTimeExchange::merge_change(
   const TimePoint now = volume_.get_loop().get_time();
   if (change.modification_time > known.times.modification_time) {
     known.update_time = now;
+    known.update_epoch = volume_.view->epoch;
     known.own_directory.reset();
   }
   known.times = merge_times(known.times, change);
@@ -122,6 +123,16 @@ void ScratchTimeExchange::adopt_reported_changes(Duration min_age) {
   }
 }
 
+void ScratchTimeExchange::adopt_changes_of_departed_writers() {
+  for (auto& [number, known] : directories_) {
+    const Member* const writer = volume_.view->find_member_in_slot(known.times.last_writer);
+    if (known.reported_directory &&
+        (writer == nullptr || writer->id.incarnation > known.update_epoch)) {
+      known.own_directory = std::exchange(known.reported_directory, std::nullopt);
+    }
+  }
+}
+
 void ScratchTimeExchange::erase_older_than(Duration max_age) {
   const TimePoint now = volume_.get_loop().get_time();
   erase_if(directories_,
@@ -150,7 +161,7 @@ void ScratchTimeExchange::send_batch() {
   }
   std::vector<NodeId> receivers;
   for (const Member& member : volume_.view->members) {
-    if (!times.empty() && member.id.slot != volume_.slot && !member.is_unreachable() &&
+    if (!times.empty() && member.id.slot != volume_.slot &&
         (is_coordinator() || member.id == volume_.view->coordinator)) {
       count_probe("fs.scratch_times_sent");
       receivers.push_back(member.id);

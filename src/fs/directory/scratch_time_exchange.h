@@ -41,6 +41,7 @@ class ScratchTimeExchange {
   struct ScratchTimes {
     DirectoryTimesRecord times;
     TimePoint update_time;
+    uint64_t update_epoch = 0;  // That of the view at `update_time`.
     // Set if this node is to store the last change, and take_own_changes() has not returned it.
     std::optional<InodeId> own_directory;
     // Set while this node has reported a time that the record lacked.
@@ -69,6 +70,8 @@ class ScratchTimeExchange {
   std::vector<OwnChange> take_own_changes(Duration min_age);
   // Makes the reported changes that are `min_age` old count as this node's: their writer is gone.
   void adopt_reported_changes(Duration min_age);
+  // The same for those whose writer has left the view, or has joined again since.
+  void adopt_changes_of_departed_writers();
   void erase_older_than(Duration max_age);
   // Returns when find() has a result for some directory.
   Task<> wait_for_times();
