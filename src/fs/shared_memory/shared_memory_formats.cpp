@@ -58,6 +58,11 @@ std::optional<T> copy_header(ByteSpan header) {
   return value;
 }
 
+bool is_wal_index(ByteSpan header) {
+  const auto index = copy_header<WalIndexHeader>(header);
+  return index && index->version == kWalIndexVersion;
+}
+
 // The kinds of the mutexes rule out the layouts of other ABIs and C libraries.
 std::optional<LmdbLockHeader> decode_lmdb_lock_header(ByteSpan header) {
   const auto lock = copy_header<LmdbLockHeader>(header);
@@ -105,6 +110,14 @@ std::optional<std::string> find_lmdb_data_name(std::string_view lock_name) {
   return lock_name == "lock.mdb" ? std::optional<std::string>("data.mdb") : std::nullopt;
 }
 
+bool is_shared_memory_name(std::string_view name) {
+  return name.ends_with("-shm") || find_lmdb_data_name(name);
+}
+
+bool is_shared_memory_header(ByteSpan header) {
+  return is_wal_index(header) || decode_lmdb_lock_header(header);
+}
+
 std::optional<LmdbMetaPage> decode_lmdb_meta_page(ByteSpan header) {
   const auto meta = copy_header<LmdbMetaHeader>(header);
   if (!meta || meta->magic != kLmdbMagic || meta->version != kLmdbDataVersion) {
@@ -114,8 +127,7 @@ std::optional<LmdbMetaPage> decode_lmdb_meta_page(ByteSpan header) {
 }
 
 bool mark_writer_dead(MutableByteSpan header, uint64_t last_transaction_id) {
-  if (const auto index = copy_header<WalIndexHeader>(header);
-      index && index->version == kWalIndexVersion) {
+  if (is_wal_index(header)) {
     // SQLite takes this for a torn header, and rebuilds the index from the WAL.
     set_field(header, offsetof(WalIndexHeader, is_initialized), uint8_t{0});
     return true;

@@ -145,7 +145,7 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
   return mappings;
 }
 
-void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
+bool signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
   const auto is_writable = [&](const FileMapping& mapping) {
     return mapping.inode_number == inode_number && mapping.allows_stores;
   };
@@ -156,7 +156,9 @@ void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number)
       std::ranges::any_of(list_file_mappings(directory, device), is_writable)) {
     log_warning("terminating process {}, which maps inode {}", process_id, inode_number);
     ::syscall(SYS_pidfd_send_signal, process.get(), choose_fatal_signal(process_id), nullptr, 0);
+    return true;
   }
+  return false;
 }
 
 }  // namespace rollfs

@@ -58,8 +58,8 @@ CachedStatus get_cached_status(const std::filesystem::path& path);
 // mount. So the event loop must not call it.
 std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
                                             dev_t device);
-// Terminates the process if it has a writable shared mapping of the file. Waits likewise.
-// `process_id` is in the PID namespace of /proc.
-void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number);
+// Terminates the process and returns true if it has a writable shared mapping of the file. Waits
+// likewise. `process_id` is in the PID namespace of /proc.
+bool signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number);
 
 }  // namespace rollfs

@@ -137,6 +137,7 @@ void WritablePages::signal_blocked_processes() {
       log_warning("terminating process {}, whose stores to inode {} are lost", process_id,
                   services_.table.get_inode(inode).id.number);
       ::kill(process_id, choose_fatal_signal(process_id));
+      services_.errors.record_signal(services_.table.get_inode(inode).id);
     }
   }
 }

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <set>
 
 #include "format/file_types.h"
@@ -15,18 +16,41 @@ namespace rollfs {
 // descriptor whose close() would fail, gets the signal that its next access would raise anyway.
 class LostStoreSignaler {
  public:
+  // What a scan has found of the processes that can have stored to one file.
+  struct ScanResult {
+    bool has_signaled_process = false;
+    bool has_notified_process = false;  // It is terminated, or one of its calls will fail.
+    // It has no descriptor of the file, and waits in munmap(), execve() or a successful exit. /proc
+    // does not show the file of that mapping.
+    bool has_unmapping_process = false;
+    bool has_descriptor = false;  // In any process and mode.
+  };
+
   LostStoreSignaler(EventLoop& loop, WorkerThreads& workers, dev_t device_number)
-      : workers_(workers), device_number_(device_number), tasks_(loop) {}
+      : loop_(loop), workers_(workers), device_number_(device_number), tasks_(loop) {}
 
   // Signals in the background. Omits the processes that the daemon may not trace.
   void add_file(RecordNumber inode_number);
+  // The same, but waits for the scan. Yields nothing if that is blocked.
+  Task<std::optional<ScanResult>> scan_file(RecordNumber inode_number);
+  // A signal counts as ScanResult::has_notified_process until clear_signal().
+  void record_signal(RecordNumber inode_number) { signaled_numbers_.insert(inode_number); }
+  void clear_signal(RecordNumber inode_number) { signaled_numbers_.erase(inode_number); }
 
  private:
+  struct Scan {
+    std::map<RecordNumber, ScanResult> results;
+    bool is_finished = false;
+  };
+
   Task<> scan_processes();
 
+  EventLoop& loop_;
   WorkerThreads& workers_;
   dev_t device_number_;
-  std::set<RecordNumber> queued_numbers_;
+  std::shared_ptr<Scan> queued_scan_ = std::make_shared<Scan>();
+  std::set<RecordNumber> signaled_numbers_;
+  WaitQueue scan_finished_;
   TaskScope tasks_;
 };
 

@@ -46,6 +46,7 @@ std::optional<IntentKind> StoreErrors::find_obsolete_intent(InodeId id, uint32_t
 
 Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
   initialize_tag(mount_tag_, kMappingTagKey);
+  signaler_.clear_signal(id.number);
   if (pending_withdrawals_.contains(id)) {  // Else the old intent would count as a loss.
     CO_TRY(co_await run_withdrawal(id));
   }
@@ -77,8 +78,13 @@ void StoreErrors::start_sharing(InodeId id, std::optional<Timestamp> failure_tim
 Task<> StoreErrors::share_losses() {
   std::vector<Task<Result<>>> calls;
   calls.reserve(unshared_losses_.size() + pending_withdrawals_.size());
+  for (const InodeId id : unnoticed_losses_) {
+    calls.push_back(block_reads(id));
+  }
   for (const auto& [id, time] : unshared_losses_) {
-    calls.push_back(share_loss(id, time));
+    if (!unnoticed_losses_.contains(id)) {
+      calls.push_back(share_loss(id, time));
+    }
   }
   for (const InodeId id : pending_withdrawals_) {
     calls.push_back(run_withdrawal(id));

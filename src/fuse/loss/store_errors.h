@@ -63,6 +63,17 @@ class StoreErrors {
   void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
   // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
   void record_possible_loss(InodeId id);
+  // A process that can have stored learns nothing of the recorded loss. So reads of the file fail,
+  // from now or from the rejoin on.
+  void record_unnoticed_loss(InodeId id);
+  // Precedes the reply to a write-back with lost stores, for which munmap() or an exit can be
+  // waiting. Returns when each process that can have stored gets an error or a signal, or else when
+  // the readers get an error.
+  Task<> check_notification(InodeId id, bool has_failing_close = false);
+  // Call it when a process is terminated for lost stores to `id`.
+  void record_signal(InodeId id) { signaler_.record_signal(id.number); }
+  // Makes check_notification() wait for no rejoin.
+  void stop_waiting() { is_stopping_ = true; }
   // Call it when the kernel has forgotten `inode`. An unreported loss stays.
   void erase_inode(KernelInodeId inode);
   // Ends an unreported loss of data. Call it when `inode` has been truncated to size 0.
@@ -135,6 +146,8 @@ class StoreErrors {
   Task<Result<>> share_loss(InodeId id, std::optional<Timestamp> failure_time);
   Task<Result<>> run_withdrawal(InodeId id);
   Task<Result<>> acknowledge_loss(KernelInodeId inode);
+  Task<Result<>> block_reads(InodeId id);
+  Task<bool> is_rebuilt_by_library(InodeId id);
   void start_call(Task<Result<>> call);
   Task<> run_calls(std::vector<Task<Result<>>> calls);
 
@@ -153,6 +166,8 @@ class StoreErrors {
   // These two have disjoint subsets of its keys. The first has the argument of start_sharing().
   std::map<InodeId, std::optional<Timestamp>> unshared_losses_;
   std::set<InodeId> shared_losses_;
+  std::set<InodeId> unnoticed_losses_;  // Until their reads fail.
+  bool is_stopping_ = false;
   LostStoreSignaler signaler_;
   LossReports reports_{table_};
   TaskScope filesystem_calls_{loop_};

@@ -201,9 +201,6 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     CO_TRY(co_await (request.worker_job ? flush_file(inode) : commit_stores(inode)));
   }
   co_await services_.writer.wait_for_inode(inode);
-  if (request.header.opcode == FUSE_FLUSH && may_ignore_loss(request)) {
-    CO_TRY(co_await mark_ignored_loss(request));
-  }
   co_return services_.errors.check_request(request);
 }
 

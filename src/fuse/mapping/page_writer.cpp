@@ -37,10 +37,62 @@ void PageWriter::detach_filesystem() {
   filesystem_ = nullptr;
   for (auto& [inode, queue] : std::exchange(queues_, {})) {
     errors_.record_lost_stores(inode, {EIO, "the node left the cluster"});
+    if (queue.departure_batch >= queue.running_batch && queue.departure_batch != 0) {
+      errors_.record_unnoticed_loss(table_.get_inode(inode).id);
+    }
+    if (queue.withheld_reply) {
+      pages_.release_range(inode);
+      send_reply_after_loss(inode, *queue.withheld_reply);
+    }
+    for (const DeferredReply& reply : std::exchange(queue.replies, {})) {
+      send_reply_after_loss(inode, reply);
+    }
     finish_batch(inode, queue, queue.last_batch);
-    send_withheld_reply(inode, queue);
     forget_inode_(inode);
   }
+}
+
+void PageWriter::discard_write_back(const Request& request) {
+  const auto input = request.get_argument<fuse_write_in>();
+  send_reply_after_loss(request.header.nodeid, {request.header.unique, input.offset, input.size});
+}
+
+// munmap() waits for all write-backs of its file, so one reply suffices.
+void PageWriter::send_reply_after_loss(KernelInodeId inode, const DeferredReply& reply) {
+  if (queues_.contains(inode) || !checked_inodes_.insert(inode).second) {
+    send_reply(reply);
+    return;
+  }
+  ++table_.get_inode(inode).lookup_count;
+  if (pages_.can_withhold_range(inode)) {
+    withhold_range(inode, reply);
+    pages_.lock_withheld_range(inode);
+    loss_checks_.spawn(check_loss(inode, reply));
+  } else {
+    send_reply(reply);
+    loss_checks_.spawn(check_loss(inode, std::nullopt));
+  }
+}
+
+Task<> PageWriter::check_loss(KernelInodeId inode, std::optional<DeferredReply> reply) {
+  co_await errors_.check_notification(table_.get_inode(inode).id);
+  if (reply) {
+    send_reply(*reply);
+    pages_.release_range(inode);
+  }
+  checked_inodes_.erase(inode);
+  forget_inode_(inode);
+}
+
+void PageWriter::record_departure(KernelInodeId inode) {
+  if (const auto queue = queues_.find(inode); queue != queues_.end()) {
+    queue->second.departure_batch = queue->second.last_batch;
+  }
+}
+
+void PageWriter::withhold_range(KernelInodeId inode, const DeferredReply& reply) {
+  pages_.withhold_range(inode,
+                        {reply.offset, round_up(reply.offset + reply.size, ::getpagesize())});
 }
 
 void PageWriter::queue_write_back(const Request& request, uint64_t end) {
@@ -92,8 +144,7 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
   } else if (!queue.withheld_reply && !queue.replies.empty()) {
     const DeferredReply& reply = queue.withheld_reply.emplace(queue.replies.front());
     queue.replies.erase(queue.replies.begin());
-    pages_.withhold_range(inode,
-                          {reply.offset, round_up(reply.offset + reply.size, ::getpagesize())});
+    withhold_range(inode, reply);
   }
   send_replies(queue, queue.last_batch);
 }
@@ -185,8 +236,13 @@ Task<> PageWriter::write_batches(KernelInodeId inode) {
     const Pages pages = std::exchange(queue.pages, {});
     queue.running_batch = queue.last_batch;
     if (const Result<> result = co_await write_pages(inode, pages); !result) {
-      queue.may_withhold_reply = false;
       errors_.record_failed_stores(inode, result.error());
+      const InodeId id = table_.get_inode(inode).id;
+      if (queue.departure_batch >= queue.running_batch) {
+        errors_.record_unnoticed_loss(id);
+      }
+      co_await errors_.check_notification(id, /*has_failing_close=*/!queue.closes.empty());
+      queue.may_withhold_reply = false;
       co_await pages_.invalidate_pages(inode);  // They still show the lost stores.
     }
     finish_batch(inode, queue, queue.running_batch);

@@ -25,16 +25,25 @@ class PageWriter {
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Ignores its data from
   // the file offset `end` on. Needs no lease.
   void queue_write_back(const Request& request, uint64_t end);
+  // Handles one whose stores are lost. See StoreErrors::check_notification().
+  void discard_write_back(const Request& request);
+  // Call it when a process that can have stored to the queued pages will learn nothing of their loss.
+  void record_departure(KernelInodeId inode);
   // Sends the replies for which an invalidation of `inode` must not wait.
   void send_early_replies(KernelInodeId inode);
   // Makes invalidations of `inode` wait for none of its present write-backs.
   void stop_withholding(KernelInodeId inode);
 
+  // True if a munmap() of `inode` can have returned before the commit of its queued pages.
+  [[nodiscard]] bool has_released_mappings(KernelInodeId inode) const {
+    return queues_.contains(inode) && !queues_.at(inode).may_withhold_reply;
+  }
+
   // Replies to the FLUSH `request` once the queued pages of its file are written or lost.
   void finish_close(const Request& request);
 
   [[nodiscard]] FuseChannel get_channel() const { return channel_; }
-  [[nodiscard]] bool is_idle() const { return queues_.empty(); }
+  [[nodiscard]] bool is_idle() const { return queues_.empty() && checked_inodes_.empty(); }
   [[nodiscard]] bool is_writing(KernelInodeId inode) const { return queues_.contains(inode); }
   // Returns when the pages of `inode` that are queued now are written or lost.
   Task<> wait_for_inode(KernelInodeId inode);
@@ -64,9 +73,13 @@ class PageWriter {
     std::optional<DeferredReply> withheld_reply;  // Waits for all batches.
     std::vector<DeferredClose> closes;
     bool may_withhold_reply = true;
+    uint64_t departure_batch = 0;  // The last one that precedes a record_departure().
   };
 
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
+  void send_reply_after_loss(KernelInodeId inode, const DeferredReply& reply);
+  Task<> check_loss(KernelInodeId inode, std::optional<DeferredReply> reply);
+  void withhold_range(KernelInodeId inode, const DeferredReply& reply);
   void send_reply(const DeferredReply& reply);
   void send_withheld_reply(KernelInodeId inode, WriteQueue& queue);
   void send_replies(WriteQueue& queue, uint64_t last_batch);
@@ -88,7 +101,9 @@ class PageWriter {
   std::map<KernelInodeId, WriteQueue> queues_;
   uint64_t last_batch_ = 0;
   WaitQueue batch_finished_;
+  std::set<KernelInodeId> checked_inodes_;  // By check_loss(). Each holds one lookup count.
   TaskScope write_tasks_;
+  TaskScope loss_checks_{loop_};
 };
 
 }  // namespace rollfs

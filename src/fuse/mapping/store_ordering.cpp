@@ -1,8 +1,6 @@
 // The part of WritablePages that makes stores durable before the calls that publish them.
 #include <fcntl.h>
-#include <sys/stat.h>
 
-#include "fuse/caller/process_scan.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/mapping/renamed_names.h"
 #include "fuse/mapping/writable_pages.h"
@@ -17,15 +15,6 @@ bool is_synchronization(const Request& request) {
   return request.header.opcode == FUSE_FSYNC ||
          (request.header.opcode == FUSE_WRITE &&
           (request.get_argument<fuse_write_in>().flags & O_DSYNC) != 0);
-}
-
-// The mode of a link in /proc is that with which its file was opened.
-bool has_read_write_descriptor(dev_t device, RecordNumber number) {
-  return std::ranges::any_of(find_file_uses(device, {number}), [](const ProcessFileUse& use) {
-    struct stat status{};
-    return ::lstat(use.link.c_str(), &status) == 0 &&
-           (status.st_mode & (S_IRUSR | S_IWUSR)) == (S_IRUSR | S_IWUSR);
-  });
 }
 
 // True if `path` leads from `start`, which must be referenced, to `target`.
@@ -115,26 +104,27 @@ bool WritablePages::may_have_lost_stores(KernelInodeId inode, uint64_t file_hand
                                   !services_.errors.check_descriptor(inode, file_handle));
 }
 
-// The users of shared memory on other nodes continue with its durable content.
-bool WritablePages::may_ignore_loss(const Request& request) const {
+// The exit discards the result of the FLUSH, and no signal can change its status any more. So the
+// readers get the error.
+bool WritablePages::record_close(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
-  return may_have_lost_stores(inode, request.get_argument<fuse_flush_in>().fh) &&
-         !services_.has_range_lock(inode) && is_exiting_successfully(request.header.pid);
+  const uint64_t file_handle = request.get_argument<fuse_flush_in>().fh;
+  if (!may_have_lost_stores(inode, file_handle) || !is_exiting_successfully(request.header.pid)) {
+    return false;
+  }
+  services_.writer.record_departure(inode);
+  if (!services_.errors.check_descriptor(inode, file_handle)) {
+    services_.errors.record_unnoticed_loss(services_.table.get_inode(inode).id);
+  }
+  return true;
 }
 
-// The exit discards the result of the FLUSH, and no signal can change its status any more. So the
-// readers get the error, unless another process can still get it.
-Task<Result<>> WritablePages::mark_ignored_loss(const Request& request) {
-  const KernelInodeId inode = request.header.nodeid;
-  const InodeId id = services_.table.get_inode(inode).id;
-  if (services_.errors.check_descriptor(inode, request.get_argument<fuse_flush_in>().fh) ||
-      !services_.table.get_inode(inode).has_reference ||
-      co_await run_process_scan(
-          std::bind_front(has_read_write_descriptor, services_.device_number, id.number))) {
-    co_return {};
+Task<Result<>> WritablePages::wait_for_loss_records(KernelInodeId inode) {
+  if (may_be_mapped(inode)) {
+    co_await services_.writer.wait_for_inode(inode);
+    co_await services_.errors.join();
   }
-  co_await services_.errors.join();
-  co_return co_await filesystem_->block_reads_after_loss(id);
+  co_return {};
 }
 
 bool WritablePages::must_follow_stores(const Request& request) const {

@@ -61,6 +61,9 @@ void WritablePages::add_descriptor(KernelInodeId inode, uint32_t flags, uint32_t
 }
 
 void WritablePages::remove_descriptor(KernelInodeId inode, uint32_t flags) {
+  if (allows_stores(flags) && services_.writer.has_released_mappings(inode)) {
+    services_.writer.record_departure(inode);
+  }
   if (!allows_stores(flags) || --services_.table.get_inode(inode).read_write_count > 0) {
     return;
   }
@@ -157,20 +160,19 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
   if (file != nullptr) {
     ++file->write_back_count;
   }
-  uint64_t end = 0;
-  if (state == PageState::kWritable) {
-    end = file->data_end;
-    // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
-    // A program that calls msync() orders its own stores, and a flush would stall that call.
-    if (is_watched && !file->was_synchronized ? end <= Filesystem::kMaxAtomicStoreSize
-                                              : is_shared_memory(*file)) {
-      start_flush(*file);  // Collects the other dirty pages for the same commit.
-    }
-  } else {
+  if (state != PageState::kWritable) {
     services_.errors.record_lost_stores(
         inode, {EIO, "the node has lost the lock under which the page was read"});
+    services_.writer.discard_write_back(request);
+    return;
   }
-  services_.writer.queue_write_back(request, end);
+  // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
+  // A program that calls msync() orders its own stores, and a flush would stall that call.
+  if (is_watched && !file->was_synchronized ? file->data_end <= Filesystem::kMaxAtomicStoreSize
+                                            : is_shared_memory(*file)) {
+    start_flush(*file);  // Collects the other dirty pages for the same commit.
+  }
+  services_.writer.queue_write_back(request, file->data_end);
 }
 
 void WritablePages::recall_file(KernelInodeId inode) {

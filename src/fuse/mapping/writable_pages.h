@@ -164,8 +164,10 @@ class WritablePages {
   [[nodiscard]] bool may_be_mapped(KernelInodeId inode) const { return files_.contains(inode); }
   // True if stores that the descriptor covers are lost, or are written back and not yet durable.
   [[nodiscard]] bool may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const;
-  // True if the FLUSH `request` may report lost stores, but is from an exit with status 0.
-  [[nodiscard]] bool may_ignore_loss(const Request& request) const;
+  // Call it for each FLUSH. Returns true if `request` may report lost stores, but is from an exit
+  // with status 0. Its reply must then follow wait_for_loss_records().
+  bool record_close(const Request& request);
+  Task<Result<>> wait_for_loss_records(KernelInodeId inode);
   // Returns the file `number` if may_be_mapped() holds for it, or else 0.
   [[nodiscard]] KernelInodeId find_inode(RecordNumber number) const;
   // True if a flush could wait for `request`.
@@ -264,7 +266,6 @@ class WritablePages {
   [[nodiscard]] bool must_follow_stores(const Request& request) const;
   Task<Result<>> commit_earlier_stores(const Request& request);
   Task<Result<>> check_renamed_file(NameView name);
-  Task<Result<>> mark_ignored_loss(const Request& request);
   Task<> flush_shared_memory_periodically();
 
   // lease_expiry.cpp

@@ -139,9 +139,9 @@ Result<> KernelSession::handle_session_request(const Request& request) {
 
 void KernelSession::close_descriptor(RequestIterator request) {
   const KernelInodeId inode = request->header.nodeid;
-  const bool may_ignore_loss = writable_pages_.may_ignore_loss(*request);
+  const bool may_ignore_loss = writable_pages_.record_close(*request);
   file_locks_.record_close(*request);
-  if (const Result<> result = lost_locks_.record_close(*request); !result) {
+  if (const Result<> result = lost_locks_.record_close(*request); !result && !may_ignore_loss) {
     channel_.send_error(request->header.unique, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
     channel_.send_error(request->header.unique, EIO);

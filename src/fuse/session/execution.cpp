@@ -55,8 +55,14 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
   const auto inspect_kernel_cache = [this, &request]() -> Task<Result<>> {
     return page_watcher_.has_pages() ? page_watcher_.prepare_request(request) : Result<>();
   };
+  const auto check_locks = [this, &request]() -> Task<Result<>> {
+    return lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>();
+  };
   return and_then(
-      and_then(lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>(),
+      and_then(request.header.opcode == FUSE_FLUSH
+                   ? and_then(writable_pages_.wait_for_loss_records(request.header.nodeid),
+                              check_locks)
+                   : check_locks(),
                inspect_kernel_cache),
       [this, &request]() -> Task<Result<>> {
         if (request.header.opcode == FUSE_FLUSH) {

@@ -123,6 +123,7 @@ Task<> KernelSession::wait_for_running_changes() {
 Task<> KernelSession::stop() {
   co_await wait_until_resumed();
   file_locks_.stop();
+  store_errors_.stop_waiting();
   writable_pages_.set_frozen(false);
   scheduler_.stop();
   co_await scheduler_.join();
