@@ -1,5 +1,6 @@
 #include "fs/operations/entry_operations.h"
 
+#include "fs/operations/lost_descendants.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/operations/xattr_operations.h"
@@ -379,14 +380,25 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     CO_TRY(co_await services.files.lock_with_exact_extents(id));
   }
   const NewFile existing_file;
-  NewName vacant = CO_TRY(co_await lock_new_name(services, parent, name, existing_file));
-  if (vacant.entry != nullptr) {
-    co_return make_error(EEXIST);
-  }
-  const AccessRules rules = CO_TRY(co_await read_directory_rules(services, vacant.directory));
-  CO_TRY(run_name_check(check, rules, nullptr));
-  // The log has the data of a temporary file before its name.
-  const LockedInode inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  DirectoryFlagger flagger(services);
+  std::optional<NewName> locked_name;
+  LockedInode inode;
+  AccessRules rules;
+  do {
+    inode = {};
+    locked_name.reset();
+    CO_TRY(co_await flagger.flag_directories());
+    locked_name.emplace(CO_TRY(co_await lock_new_name(services, parent, name, existing_file)));
+    if (locked_name->entry != nullptr) {
+      co_return make_error(EEXIST);
+    }
+    rules = CO_TRY(co_await read_directory_rules(services, locked_name->directory));
+    CO_TRY(run_name_check(check, rules, nullptr));
+    // The log has the data of a temporary file before its name.
+    inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
+    flagger.add_name(*inode, parent, /*keeps_old_name=*/true);
+  } while (flagger.has_pending_directories());
+  NewName& vacant = *locked_name;
   CO_TRY(co_await run_access_check(services.volume, *inode, check_source));
   if (inode->is_directory()) {
     co_return make_error(EPERM);

@@ -14,21 +14,30 @@ constexpr size_t kMaxConcurrentReadCount = 16;
 
 // The reader of a file that has lost deferred writes gets an error under any name.
 bool has_lost_stores(const Inode& inode) {
-  return inode.get_fields().data_loss == DataLoss::kUnreported && !inode.get_lost_offset();
+  return inode.has_unreported_loss() && !inode.get_lost_offset();
 }
 
 Task<Result<>> flag_directories(const NamespaceServices& services, RecordNumber number) {
   std::set<RecordNumber> visited{0, kRootInode.number};  // Damaged parents can form a cycle.
+  bool has_changed = false;
   while (visited.insert(number).second) {
     const InodeId id = CO_TRY(co_await services.inodes.identify_inode(number));
-    const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
-    if (inode->is_directory() && !may_have_lost_descendant(inode->get_fields())) {
+    const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
+    number = fields.parent.number;
+    if (S_ISDIR(fields.mode) && !may_have_lost_descendant(fields)) {
+      const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
       CO_TRY(co_await services.volume.log.wait_for_capacity());
       inode->modify_unversioned_fields().data_loss = kAncestorFlag;
+      number = inode->get_fields().parent.number;
+      has_changed = true;
     }
-    number = inode->get_fields().parent.number;
   }
-  co_return co_await services.volume.log.commit();
+  co_return has_changed ? co_await services.volume.log.commit() : Result<>();
+}
+
+Task<Result<>> flag_directory(const NamespaceServices& services, RecordNumber number) {
+  return skip_if_freed_or_damaged("flag the directories from inode", number,
+                                  flag_directories(services, number));
 }
 
 Task<Result<>> check_child(const NamespaceServices& services, InodeId id,
@@ -61,15 +70,38 @@ Task<Result<>> check_children(const NamespaceServices& services, InodeId directo
 }  // namespace
 
 Task<Result<>> flag_ancestors(const NamespaceServices& services, InodeId file) {
-  LockedInode inode = CO_TRY(co_await services.inodes.lock(file, LockMode::kProtectedRead));
-  if (!has_lost_stores(*inode) || inode->get_fields().link_count == 0 ||
-      !services.volume.has_format_2()) {
+  const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(file));
+  if (fields.link_count == 0 || !services.volume.has_format_2()) {
     co_return {};
   }
-  const RecordNumber parent = inode->get_fields().last_parent;
-  inode = {};
-  co_return co_await skip_if_freed_or_damaged("flag the directories above inode", file.number,
-                                              flag_directories(services, parent));
+  co_return co_await flag_directory(services, fields.last_parent);
+}
+
+void DirectoryFlagger::add_name(const Inode& inode, InodeId parent, bool keeps_old_name) {
+  const InodeFields& fields = inode.get_fields();
+  const RecordNumber old_parent = inode.is_directory() ? fields.parent.number : fields.last_parent;
+  if (!services_.volume.has_format_2() || (old_parent == parent.number && fields.link_count > 0)) {
+    return;
+  }
+  if (may_have_lost_descendant(fields) || inode.own_write_intent) {
+    add_directory(parent.number);
+  }
+  if (S_ISREG(fields.mode) && fields.link_count > (keeps_old_name ? 0 : 1)) {
+    add_directory(old_parent);
+  }
+}
+
+void DirectoryFlagger::add_directory(RecordNumber number) {
+  if (number != 0 && number != kRootInode.number && known_numbers_.insert(number).second) {
+    pending_numbers_.push_back(number);
+  }
+}
+
+Task<Result<>> DirectoryFlagger::flag_directories() {
+  for (const RecordNumber number : std::exchange(pending_numbers_, {})) {
+    CO_TRY(co_await flag_directory(services_, number));
+  }
+  co_return {};
 }
 
 bool may_have_lost_descendant(const InodeFields& fields) {

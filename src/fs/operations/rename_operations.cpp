@@ -165,6 +165,7 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   const auto& [from, to] = names;
   NameLockSet locks(services);
   std::set<InodeId> checked_directories;
+  DirectoryFlagger flagger(services);
   while (true) {
     CO_TRY(co_await locks.lock(names));
     CO_TRY(check_rename(from, to, mode));
@@ -172,6 +173,15 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
       locks.unlock();
       CO_TRY(co_await check_lost_descendants(services, *id));
       checked_directories.insert(*id);
+      continue;
+    }
+    flagger.add_name(**from.inode, to.parent, /*keeps_old_name=*/false);
+    if (mode == RenameMode::kExchange) {
+      flagger.add_name(**to.inode, from.parent, /*keeps_old_name=*/false);
+    }
+    if (flagger.has_pending_directories()) {
+      locks.unlock();
+      CO_TRY(co_await flagger.flag_directories());
       continue;
     }
     if (to.entry || (*to.bucket)->has_capacity_for(to.name)) {
