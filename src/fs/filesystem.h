@@ -517,7 +517,7 @@ class Filesystem {
   }
   // Makes the rename of a directory above the pinned file check it for a loss. Precedes
   // record_write_intent(), and must not delay a recall.
-  virtual Task<Result<>> flag_ancestors(InodeId /*id*/) { co_return {}; }
+  virtual Task<Result<>> prepare_write_intent(InodeId /*id*/) { co_return {}; }
   // Commits in a pinned file that the mount `mount_tag` may have uncommitted data of it, until
   // unpin_file(). If the node fails meanwhile, that counts as record_data_loss(). Needs format 2.
   virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {

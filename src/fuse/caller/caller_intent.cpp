@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "fuse/caller/asynchronous_calls.h"
 #include "fuse/caller/file_transfers.h"
 #include "runtime/worker_call.h"
 
@@ -107,6 +108,11 @@ Task<std::optional<bool>> CallerIntent::overrides_append_mode(const Request& req
   return call_on_worker(workers_, [write, has_append_mode = (input.flags & O_APPEND) != 0] {
     return find_append_override(write, has_append_mode);
   });
+}
+
+Task<bool> CallerIntent::may_be_positioned_ring_write(const Request& request) {
+  return call_on_worker(workers_, std::bind_front(has_ring_write, static_cast<pid_t>(request.header.pid),
+                                                  request.get_argument<fuse_write_in>().offset, kNoAppendFlag));
 }
 
 }  // namespace rollfs

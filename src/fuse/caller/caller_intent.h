@@ -26,6 +26,9 @@ class CallerIntent {
   // show the call.
   Task<std::optional<bool>> overrides_append_mode(const Request& request,
                                                   RecordNumber inode_number);
+  // True if the WRITE `request` looks like an io_uring write with RWF_NOAPPEND. Neither result is
+  // certain.
+  Task<bool> may_be_positioned_ring_write(const Request& request);
 
  private:
   struct FailedWrite {

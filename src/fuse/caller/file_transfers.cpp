@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "fuse/caller/file_identity.h"
+#include "fuse/caller/process_memory.h"
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
@@ -39,19 +40,6 @@ struct Submission {
   uint64_t offset = kCurrentPosition;
   uint32_t flags = 0;
 };
-
-// Returns no element on failure.
-template <typename T>
-std::vector<T> read_array(pid_t thread_id, uint64_t address, size_t count) {
-  std::vector<T> elements(count);
-  const iovec local{elements.data(), count * sizeof(T)};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): an address in another process.
-  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
-  if (std::cmp_not_equal(::process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len)) {
-    return {};
-  }
-  return elements;
-}
 
 // Reads pointers and sizes.
 std::vector<uint64_t> read_words(pid_t thread_id, uint64_t address, size_t count, bool is_i386) {

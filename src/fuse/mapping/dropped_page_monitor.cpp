@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fuse/caller/asynchronous_calls.h"
 #include "fuse/caller/file_transfers.h"
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_status.h"
@@ -40,15 +41,29 @@ bool is_fuse_device(pid_t thread_id, dev_t device) {
 }
 
 // FOPEN_DIRECT_IO pins the buffer without O_DIRECT.
+bool may_pin_read_buffers(pid_t thread_id, const Path& link, dev_t own_device) {
+  const CachedStatus source = get_cached_status(link);
+  return source.device != 0 && source.device != own_device &&
+         (allows_direct_reads(thread_id, link, own_device) ||
+          (source.is_regular_file && is_fuse_device(thread_id, source.device)));
+}
+
+// Nothing shows the buffer of such a read.
+bool may_have_asynchronous_read(pid_t process_id, dev_t own_device) {
+  return may_have_asynchronous_call(process_id) &&
+         std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fd", process_id)),
+                             [&](const Path& link) {
+                               return may_pin_read_buffers(process_id, link, own_device);
+                             });
+}
+
 PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, dev_t own_device,
                                const std::vector<FileMapping>& mappings) {
   const Path link = fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]);
-  const CachedStatus source = get_cached_status(link);
-  if (source.device == 0 || source.device == own_device ||
-      (!is_fuse_device(thread_id, source.device) &&
-       !allows_direct_reads(thread_id, link, own_device))) {
+  if (!may_pin_read_buffers(thread_id, link, own_device)) {
     return {};
   }
+  const CachedStatus source = get_cached_status(link);
   PinnedRanges ranges;
   for (const FileTransfer& transfer : list_file_transfers(
            {thread_id, source.device, source.inode_number}, TransferDirection::kRead)) {
@@ -78,9 +93,17 @@ bool may_write_to_mapping(const Path& thread, const BlockedSystemCall& call, dev
 }
 
 // `mappings` are those of the process of `threads`.
-std::optional<PinnedRanges> list_pinned_ranges(const std::vector<Path>& threads, dev_t device,
+std::optional<PinnedRanges> list_pinned_ranges(pid_t process_id, const std::vector<Path>& threads,
+                                               dev_t device,
                                                const std::vector<FileMapping>& mappings) {
   PinnedRanges ranges;
+  if (!mappings.empty() && may_have_asynchronous_read(process_id, device)) {
+    for (const FileMapping& mapping : mappings) {
+      const uint64_t size = mapping.end_address - mapping.begin_address;
+      ranges.emplace(mapping.inode_number,
+                     FileRange{mapping.file_offset, mapping.file_offset + size});
+    }
+  }
   for (const Path& thread : threads) {
     const pid_t thread_id = std::stoi(thread.filename());
     const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
@@ -102,7 +125,7 @@ std::optional<PinnedRanges> scan_pinned_ranges(dev_t device) {
     std::vector<FileMapping> mappings = list_file_mappings(directory, device);
     std::erase_if(mappings, std::not_fn(&FileMapping::is_shared_and_writable));
     std::optional<PinnedRanges> found =
-        list_pinned_ranges(list_proc_directory(directory / "task"), device, mappings);
+        list_pinned_ranges(process_id, list_proc_directory(directory / "task"), device, mappings);
     if (!found) {
       return std::nullopt;
     }
@@ -127,14 +150,53 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
   const auto is_direct = [&](const Path& link) {
     return allows_direct_reads(process_id, link, device);
   };
-  return list_pinned_ranges(threads, device, mappings) != PinnedRanges() ||
+  return list_pinned_ranges(process_id, threads, device, mappings) != PinnedRanges() ||
                  (!mappings.empty() && read_storage_counter(process_id) != first_counter &&
                   std::ranges::any_of(list_proc_directory(directory / "fd"), is_direct))
              ? ProcessUse::kDirectReader
              : ProcessUse::kHarmless;
 }
 
+// Returns the files that are mapped by a process which makes direct reads.
+std::set<RecordNumber> scan_direct_readers(dev_t device) {
+  std::set<RecordNumber> numbers;
+  for (const pid_t process_id : list_processes()) {
+    for (const FileMapping& mapping : list_file_mappings(fmt::format("/proc/{}", process_id), device)) {
+      if (mapping.is_shared_and_writable &&
+          classify_process(process_id, 0, device, mapping.inode_number) == ProcessUse::kDirectReader) {
+        numbers.insert(mapping.inode_number);
+      }
+    }
+  }
+  return numbers;
+}
+
 }  // namespace
+
+void DroppedPageMonitor::check_inherited_files() {
+  is_checking_inherited_files_ = true;
+  tasks_.spawn(scan_inherited_files());
+}
+
+Task<> DroppedPageMonitor::scan_inherited_files() {
+  std::map<RecordNumber, InodeId> files;
+  for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
+    if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
+      files[state.id.number] = state.id;
+    }
+  }
+  if (!files.empty()) {
+    const std::set<RecordNumber> numbers =
+        co_await call_on_worker(workers_, std::bind_front(scan_direct_readers, device_number_));
+    for (const RecordNumber number : numbers) {
+      if (const auto file = files.find(number); file != files.end()) {
+        report_possible_loss(file->second, "the daemon that watched them has crashed");
+      }
+    }
+  }
+  is_checking_inherited_files_ = false;
+  scan_finished_.notify_all();
+}
 
 void DroppedPageMonitor::record_page_read(KernelInodeId inode, uint32_t thread_id) {
   if (table_.get_inode(inode).read_write_count == 0) {
@@ -184,7 +246,7 @@ void DroppedPageMonitor::start_scan(KernelInodeId inode, const File& file) {
   if (!file.has_dropped_page || !file.has_unwatched_page) {
     return;
   }
-  if (!is_scanning(inode)) {
+  if (!scans_.contains(inode)) {
     tasks_.spawn(scan_processes(inode, table_.get_inode(inode).id, file.processes));
   }
   scans_[inode].last_drop_number = ++last_drop_number_;
@@ -220,7 +282,7 @@ Task<std::optional<PinnedRanges>> DroppedPageMonitor::find_pinned_ranges() {
 
 Task<> DroppedPageMonitor::wait_for_scans(KernelInodeId inode) {
   const uint64_t drop_number = last_drop_number_;
-  while (is_scanning(inode) && scans_.at(inode).scanned_drop_number < drop_number) {
+  while (awaits_inherited_scan(inode) || (scans_.contains(inode) && scans_.at(inode).scanned_drop_number < drop_number)) {
     co_await scan_finished_.wait();
   }
 }

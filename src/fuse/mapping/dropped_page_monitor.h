@@ -44,12 +44,14 @@ class DroppedPageMonitor {
   void record_unlocated_read(KernelInodeId inode);
   void report_possible_loss(InodeId id, std::string_view reason);
 
+  // Call it after a crash of the daemon, which has dropped the references to the watched pages.
+  void check_inherited_files();
   // Searches all processes. Yields nothing if a blocked call can have pinned any page.
   Task<std::optional<PinnedRanges>> find_pinned_ranges();
 
   // True while the processes that map `inode` are searched for direct reads.
-  [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode); }
-  [[nodiscard]] bool is_idle() const { return scans_.empty(); }
+  [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode) || awaits_inherited_scan(inode); }
+  [[nodiscard]] bool is_idle() const { return scans_.empty() && !is_checking_inherited_files_; }
   // Returns when the scans for the pages that were dropped so far have ended.
   Task<> wait_for_scans(KernelInodeId inode);
 
@@ -75,6 +77,9 @@ class DroppedPageMonitor {
     uint64_t scanned_drop_number = 0;
   };
 
+  [[nodiscard]] bool awaits_inherited_scan(KernelInodeId inode) const {
+ return is_checking_inherited_files_ && table_.get_inode(inode).read_write_count > 0; }
+  Task<> scan_inherited_files();
   void start_scan(KernelInodeId inode, const File& file);
   Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);
 
@@ -86,6 +91,7 @@ class DroppedPageMonitor {
   std::map<KernelInodeId, File> files_;
   std::map<KernelInodeId, Scans> scans_;
   uint64_t last_drop_number_ = 0;
+  bool is_checking_inherited_files_ = false;
   WaitQueue scan_finished_;
   TaskScope tasks_;
 };

@@ -291,7 +291,7 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
       continue;
     }
     if (file.state == PageState::kNone) {
-      CO_TRY(co_await filesystem_->flag_ancestors(id));
+      CO_TRY(co_await filesystem_->prepare_write_intent(id));
     }
     access.pinned_version_ = version;
     ++file.pinned_read_count;

@@ -63,6 +63,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   reconciler_.suspect_all_inodes();
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
+  dropped_pages_.check_inherited_files();
   pages_.start_invalidating_all();
   orphans_.add_nameless_inodes();
 }
