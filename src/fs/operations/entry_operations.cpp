@@ -1,8 +1,8 @@
 #include "fs/operations/entry_operations.h"
 
-#include "fs/operations/lost_descendants.h"
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/operations/lost_descendants.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
 #include "fs/quota/project_rules.h"
