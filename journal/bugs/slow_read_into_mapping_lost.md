@@ -9,10 +9,15 @@
 **Fix:** The limit on the age is gone. Beyond 64 MiB, a page older than 5 s is released only if a scan of `/proc` finds no blocked read into it and no blocked
 `process_vm_writev` to a process that maps a file of the mount. If 64 MiB more are waiting, the oldest count as unwatched.
 
-**Still open:** an asynchronous read has no blocked call that shows its buffer. It can lose its data if it takes over 5 s in which the node writes back 64 MiB.
+An asynchronous read has no blocked call that shows its buffer. So all writable mappings of a process count as pinned while it has a descriptor whose reads pin
+their buffers, and uses AIO or has an io_uring whose `SqHead` differs from its `CqTail`. After a crash of the daemon, one scan reports a possible loss for each
+file that such a process maps, or one that has read from storage and has an `O_DIRECT` descriptor.
+
+**Still open:** the scans need an inspectable caller that still has the descriptor of the source. The data is not saved across a crash, and the `EIO` also hits
+reads into other memory.
 
 **Cost:** Up to 64 MiB are compared each second for as long as their files are open with `O_RDWR`, not for 60 s. Beyond that size, the node scans all processes
 every 3 s, and keeps up to twice the pages (from the code).
 
 **Test:** `regressions/mapping/slow_read_into_mapping_lost.py` and `write_back_releases_pinned_pages.py`, and
-`known_issues/data/slow_ring_read_into_mapping_lost.py` for the rest.
+`slow_ring_read_into_mapping_lost.py` and `daemon_crash_loses_mapped_read.py`.

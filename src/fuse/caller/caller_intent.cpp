@@ -111,8 +111,9 @@ Task<std::optional<bool>> CallerIntent::overrides_append_mode(const Request& req
 }
 
 Task<bool> CallerIntent::may_be_positioned_ring_write(const Request& request) {
-  return call_on_worker(workers_, std::bind_front(has_ring_write, static_cast<pid_t>(request.header.pid),
-                                                  request.get_argument<fuse_write_in>().offset, kNoAppendFlag));
+  return call_on_worker(
+      workers_, std::bind_front(has_ring_write, static_cast<pid_t>(request.header.pid),
+                                request.get_argument<fuse_write_in>().offset, kNoAppendFlag));
 }
 
 }  // namespace rollfs

@@ -1,4 +1,5 @@
 // The part of StoreErrors that fails the readers of a file whose writer learns nothing of its loss.
+#include "base/log.h"
 #include "fs/shared_memory/shared_memory_formats.h"
 #include "fuse/loss/store_errors.h"
 
@@ -22,6 +23,10 @@ Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
   if (scan && !scan->has_unmapping_process && (scan->has_notified_process || has_failing_close)) {
     co_return;
   }
+  log_warning("the writer of inode {} may not learn of its lost stores: {}", id.number,
+              !scan                         ? "the scan of /proc has timed out"
+              : scan->has_unmapping_process ? "a process without a descriptor is unmapping a file"
+                                            : "no process that maps it was found");
   record_unnoticed_loss(id);
   // sendfile() could read the page under write-back. No descriptor is opened before the rejoin.
   if (!scan || (scan->has_descriptor && filesystem_ == nullptr)) {
@@ -52,7 +57,7 @@ Task<bool> StoreErrors::is_rebuilt_by_library(InodeId id) {
     co_return true;
   }
   const Result<BufferList> header = co_await filesystem_->read(id, 0, kSharedMemoryHeaderSize);
-  co_return header && is_shared_memory_header(concatenate_buffers(*header).get_span());
+  co_return header&& is_shared_memory_header(concatenate_buffers(*header).get_span());
 }
 
 }  // namespace rollfs

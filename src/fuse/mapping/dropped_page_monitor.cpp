@@ -51,10 +51,9 @@ bool may_pin_read_buffers(pid_t thread_id, const Path& link, dev_t own_device) {
 // Nothing shows the buffer of such a read.
 bool may_have_asynchronous_read(pid_t process_id, dev_t own_device) {
   return may_have_asynchronous_call(process_id) &&
-         std::ranges::any_of(list_proc_directory(fmt::format("/proc/{}/fd", process_id)),
-                             [&](const Path& link) {
-                               return may_pin_read_buffers(process_id, link, own_device);
-                             });
+         std::ranges::any_of(
+             list_proc_directory(fmt::format("/proc/{}/fd", process_id)),
+             [&](const Path& link) { return may_pin_read_buffers(process_id, link, own_device); });
 }
 
 PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, dev_t own_device,
@@ -161,9 +160,11 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
 std::set<RecordNumber> scan_direct_readers(dev_t device) {
   std::set<RecordNumber> numbers;
   for (const pid_t process_id : list_processes()) {
-    for (const FileMapping& mapping : list_file_mappings(fmt::format("/proc/{}", process_id), device)) {
+    for (const FileMapping& mapping :
+         list_file_mappings(fmt::format("/proc/{}", process_id), device)) {
       if (mapping.is_shared_and_writable &&
-          classify_process(process_id, 0, device, mapping.inode_number) == ProcessUse::kDirectReader) {
+          classify_process(process_id, 0, device, mapping.inode_number) ==
+              ProcessUse::kDirectReader) {
         numbers.insert(mapping.inode_number);
       }
     }
@@ -282,7 +283,8 @@ Task<std::optional<PinnedRanges>> DroppedPageMonitor::find_pinned_ranges() {
 
 Task<> DroppedPageMonitor::wait_for_scans(KernelInodeId inode) {
   const uint64_t drop_number = last_drop_number_;
-  while (awaits_inherited_scan(inode) || (scans_.contains(inode) && scans_.at(inode).scanned_drop_number < drop_number)) {
+  while (awaits_inherited_scan(inode) ||
+         (scans_.contains(inode) && scans_.at(inode).scanned_drop_number < drop_number)) {
     co_await scan_finished_.wait();
   }
 }

@@ -50,7 +50,9 @@ class DroppedPageMonitor {
   Task<std::optional<PinnedRanges>> find_pinned_ranges();
 
   // True while the processes that map `inode` are searched for direct reads.
-  [[nodiscard]] bool is_scanning(KernelInodeId inode) const { return scans_.contains(inode) || awaits_inherited_scan(inode); }
+  [[nodiscard]] bool is_scanning(KernelInodeId inode) const {
+    return scans_.contains(inode) || awaits_inherited_scan(inode);
+  }
   [[nodiscard]] bool is_idle() const { return scans_.empty() && !is_checking_inherited_files_; }
   // Returns when the scans for the pages that were dropped so far have ended.
   Task<> wait_for_scans(KernelInodeId inode);
@@ -78,7 +80,8 @@ class DroppedPageMonitor {
   };
 
   [[nodiscard]] bool awaits_inherited_scan(KernelInodeId inode) const {
- return is_checking_inherited_files_ && table_.get_inode(inode).read_write_count > 0; }
+    return is_checking_inherited_files_ && table_.get_inode(inode).read_write_count > 0;
+  }
   Task<> scan_inherited_files();
   void start_scan(KernelInodeId inode, const File& file);
   Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);

@@ -27,7 +27,8 @@ class PageWriter {
   void queue_write_back(const Request& request, uint64_t end);
   // Handles one whose stores are lost. See StoreErrors::check_notification().
   void discard_write_back(const Request& request);
-  // Call it when a process that can have stored to the queued pages will learn nothing of their loss.
+  // Call it when a process that can have stored to the queued pages will learn nothing of their
+  // loss.
   void record_departure(KernelInodeId inode);
   // Sends the replies for which an invalidation of `inode` must not wait.
   void send_early_replies(KernelInodeId inode);

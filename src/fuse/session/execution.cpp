@@ -59,11 +59,11 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
     return lost_locks_.is_active() ? lost_locks_.check_request(request) : Result<>();
   };
   return and_then(
-      and_then(request.header.opcode == FUSE_FLUSH
-                   ? and_then(writable_pages_.wait_for_loss_records(request.header.nodeid),
-                              check_locks)
-                   : check_locks(),
-               inspect_kernel_cache),
+      and_then(
+          request.header.opcode == FUSE_FLUSH
+              ? and_then(writable_pages_.wait_for_loss_records(request.header.nodeid), check_locks)
+              : check_locks(),
+          inspect_kernel_cache),
       [this, &request]() -> Task<Result<>> {
         if (request.header.opcode == FUSE_FLUSH) {
           const uint64_t end = store_errors_.get_reports().get_written_end(request);

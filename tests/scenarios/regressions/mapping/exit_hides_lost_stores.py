@@ -49,7 +49,9 @@ def hold_descriptors(paths: list[str], connection: Connection) -> None:
     connection.recv()
 
 
-def start_process(function: Callable[..., None], argument: object) -> tuple[multiprocessing.Process, Connection]:
+def start_process(
+    function: Callable[..., None], argument: object
+) -> tuple[multiprocessing.Process, Connection]:
     connection, child_connection = multiprocessing.Pipe()
     process = multiprocessing.Process(
         target=function, args=(argument, child_connection), daemon=True
@@ -71,7 +73,9 @@ def classify_result(job: multiprocessing.Process, path: str) -> str:
         return errno.errorcode[error.errno]
 
 
-def run_jobs(cluster: ControlledCluster, names: list[str], waits_for_rejoin: bool) -> dict[str, str]:
+def run_jobs(
+    cluster: ControlledCluster, names: list[str], waits_for_rejoin: bool
+) -> dict[str, str]:
     jobs = {name: start_process(run_job, cluster.get_path(1, name)) for name in names}
     if HAS_FAULT:
         cluster.control_node(1, "disconnect-disk")
@@ -88,7 +92,9 @@ def run_jobs(cluster: ControlledCluster, names: list[str], waits_for_rejoin: boo
     if waits_for_rejoin:
         cluster.wait_until_healthy()
         os.listdir(cluster.get_path(1))  # Returns once the node has recorded its losses.
-    return {name: classify_result(job, cluster.get_path(0, name)) for name, (job, _) in jobs.items()}
+    return {
+        name: classify_result(job, cluster.get_path(0, name)) for name, (job, _) in jobs.items()
+    }
 
 
 def main() -> int:
