@@ -1,6 +1,7 @@
 #include "fuse/loss/loss_reports.h"
 
 #include <fcntl.h>
+#include <linux/falloc.h>
 
 namespace rollfs {
 namespace {
@@ -25,10 +26,18 @@ void LossReports::add_descriptor(KernelInodeId inode, uint64_t file_handle, uint
 }
 
 void LossReports::record_write(const Request& request) {
-  const auto write = request.get_argument<fuse_write_in>();
-  if (const auto end = written_ends_.find({request.header.nodeid, write.fh});
-      end != written_ends_.end()) {
-    end->second = std::max(end->second, write.offset + write.size);
+  if (request.header.opcode == FUSE_WRITE) {
+    const auto write = request.get_argument<fuse_write_in>();
+    raise_written_end({request.header.nodeid, write.fh}, write.offset + write.size);
+  } else if (const auto input = request.get_argument<fuse_fallocate_in>();
+             (input.mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
+    raise_written_end({request.header.nodeid, input.fh}, input.offset + input.length);
+  }
+}
+
+void LossReports::raise_written_end(Descriptor descriptor, uint64_t offset) {
+  if (const auto end = written_ends_.find(descriptor); end != written_ends_.end()) {
+    end->second = std::max(end->second, offset);
   }
 }
 

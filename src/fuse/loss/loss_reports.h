@@ -20,7 +20,7 @@ class LossReports {
   static bool allows_acceptance(uint32_t open_flags);
   // Call it for each descriptor without O_APPEND of a file that has lost deferred data.
   void add_descriptor(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags);
-  // Call it for each successful WRITE.
+  // Call it for each successful WRITE and FALLOCATE.
   void record_write(const Request& request);
   // Returns the end of the data that the descriptor of a FLUSH has written to such a file, or 0.
   // Only this daemon knows it.
@@ -52,6 +52,7 @@ class LossReports {
   };
 
   static Descriptor get_descriptor(const Request& request);
+  void raise_written_end(Descriptor descriptor, uint64_t offset);
   void record_report(const Request& request, bool is_late);
   [[nodiscard]] bool has_report(const Request& request, bool is_late) const;
 

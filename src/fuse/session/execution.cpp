@@ -32,6 +32,12 @@ Task<Result<>> check_written_data(Filesystem& filesystem, InodeId id, uint64_t w
   co_return {};
 }
 
+// A copy does not show O_SYNC. EOPNOTSUPP makes the kernel use WRITE requests, which do.
+Task<Result<>> check_copy_target(Filesystem& filesystem, InodeId id) {
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id));
+  co_return offset ? make_error(EOPNOTSUPP) : Result<>();
+}
+
 }  // namespace
 
 Task<> KernelSession::run_request(PendingRequest& request) {
@@ -70,10 +76,15 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
           const InodeId id = table_.get_inode(request.header.nodeid).id;
           return end > 0 ? check_written_data(*filesystem_, id, end) : Result<>();
         }
-        if (!open_files_.needs_preparation(request)) {
-          return Result<>();
+        if (open_files_.needs_preparation(request)) {
+          return start_task(loop_, open_files_.prepare_request(request));
         }
-        return start_task(loop_, open_files_.prepare_request(request));
+        if (request.header.opcode == FUSE_COPY_FILE_RANGE) {
+          const KernelInode& target =
+              table_.get_inode(request.get_argument<fuse_copy_file_range_in>().nodeid_out);
+          return target.has_reference ? check_copy_target(*filesystem_, target.id) : Result<>();
+        }
+        return Result<>();
       });
 }
 
@@ -294,7 +305,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     finish_close(request);
     return;
   }
-  if (request.header.opcode == FUSE_WRITE) {
+  if (request.header.opcode == FUSE_WRITE || request.header.opcode == FUSE_FALLOCATE) {
     store_errors_.get_reports().record_write(request);
   }
   if (request.header.opcode == FUSE_READDIRPLUS && result->max_name_duration > 0s && is_current) {
