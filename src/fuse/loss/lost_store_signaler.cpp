@@ -72,6 +72,36 @@ void signal_processes(dev_t device, ScanResults& results) {
   }
 }
 
+// Any process can block a full scan. This one omits those that do not see the mount, and signals
+// none.
+LostStoreSignaler::ScanResult inspect_mount_users(dev_t device, RecordNumber number) {
+  LostStoreSignaler::ScanResult result;
+  const auto is_target = [&](const std::filesystem::path& link) {
+    const CachedStatus status = get_cached_status(link);
+    const bool is_match = status.device == device && status.inode_number == number;
+    result.has_descriptor |= is_match;
+    return is_match && is_read_write_descriptor(link);
+  };
+  const auto allows_stores = [&](const FileMapping& mapping) {
+    return mapping.inode_number == number && mapping.allows_stores;
+  };
+  for (const pid_t process_id : list_processes()) {
+    const std::string directory = fmt::format("/proc/{}", process_id);
+    if (!read_filesystem_type(process_id, device) ||
+ read_thread_file(process_id, "comm") == "rollfs-worker\n") {
+      continue;
+    }
+    if (std::ranges::any_of(list_proc_directory(directory + "/fd"), is_target)) {
+      result.has_notified_process = true;
+    } else if (std::ranges::any_of(list_file_mappings(directory, device), allows_stores)) {
+      result.has_unmapping_process = true;
+    } else if (const uint32_t thread_id = find_unmapping_thread(process_id, device)) {
+      (will_fail(thread_id) ? result.has_notified_process : result.has_unmapping_process) = true;
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 void LostStoreSignaler::add_file(RecordNumber inode_number) {
@@ -86,15 +116,23 @@ Task<std::optional<LostStoreSignaler::ScanResult>> LostStoreSignaler::scan_file(
   const std::shared_ptr<Scan> scan = queued_scan_;
   add_file(inode_number);
   const TimePoint deadline = loop_.get_time() + kScanTimeout;
-  while (!scan->is_finished) {
-    if (loop_.get_time() >= deadline) {
-      co_return std::nullopt;
-    }
+  while (!scan->is_finished && loop_.get_time() < deadline) {
     co_await scan_finished_.wait_until(deadline);
   }
-  ScanResult result = scan->results.at(inode_number);
-  result.has_notified_process |= signaled_numbers_.contains(inode_number);
-  co_return result;
+  const auto result = std::make_shared<ScanResult>();
+  if (scan->is_finished) {
+    *result = scan->results.at(inode_number);
+  } else {
+    std::function<void()> inspect = [result, device = device_number_, inode_number] {
+      *result = inspect_mount_users(device, inode_number);
+    };
+    const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(inspect));
+    if (!co_await job->wait_until(deadline + kScanTimeout)) {
+      co_return std::nullopt;
+    }
+  }
+  result->has_notified_process |= signaled_numbers_.contains(inode_number);
+  co_return *result;
 }
 
 Task<> LostStoreSignaler::scan_processes() {
