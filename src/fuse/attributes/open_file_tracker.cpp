@@ -84,11 +84,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
         filesystem_->is_unwatched_file(table_.get_inode(inode).id)) {
       co_return {};
     }
-    // Nothing is written, and a repeated call is unambiguous unless the size changes again.
-    count_probe("fuse.ambiguous_write_refused");
-    sizes_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
-    CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
-    co_return make_error(EINTR);
+    co_return co_await refuse_ambiguous_write(inode);
   }
   count_probe("fuse.append_mode_inspected");
   const auto write = request.get_argument<fuse_write_in>();
@@ -96,11 +92,23 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
           co_await intent_.overrides_append_mode(request, table_.get_inode(inode).id.number)) {
     request.overrides_append_mode = *is_overridden;
   } else if ((write.flags & O_APPEND) != 0 && !is_offset_unexplained(inode, write.offset)) {
-    request.overrides_append_mode = !sizes_.may_be_append_offset(inode, write.offset);
+    if (!sizes_.may_be_append_offset(inode, write.offset)) {
+      request.overrides_append_mode = true;
+    } else if (co_await intent_.may_be_positioned_ring_write(request)) {
+      co_return co_await refuse_ambiguous_write(inode);
+    }
   } else {
     request.end_check = EndCheck::kBlocking;
   }
   co_return {};
+}
+
+// Nothing is written, and a repeated call is unambiguous unless the size changes again.
+Task<Result<>> OpenFileTracker::refuse_ambiguous_write(KernelInodeId inode) {
+  count_probe("fuse.ambiguous_write_refused");
+  sizes_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
+  CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
+  co_return make_error(EINTR);
 }
 
 // True if `offset` counts as an append offset only because no WriteHistory was inherited, and no

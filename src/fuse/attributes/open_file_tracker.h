@@ -65,6 +65,7 @@ class OpenFileTracker {
  private:
   Task<Result<>> prepare_open(Request& request);
   Task<Result<>> prepare_truncation(Request& request);
+  Task<Result<>> refuse_ambiguous_write(KernelInodeId inode);
   [[nodiscard]] bool is_offset_unexplained(KernelInodeId inode, uint64_t offset);
   [[nodiscard]] bool may_find_outdated_pages(const Request& request) const;
   [[nodiscard]] bool opens_new_immutable_file(const Request& request) const;
