@@ -88,7 +88,7 @@ LostStoreSignaler::ScanResult inspect_mount_users(dev_t device, RecordNumber num
   for (const pid_t process_id : list_processes()) {
     const std::string directory = fmt::format("/proc/{}", process_id);
     if (!read_filesystem_type(process_id, device) ||
- read_thread_file(process_id, "comm") == "rollfs-worker\n") {
+        read_thread_file(process_id, "comm") == "rollfs-worker\n") {
       continue;
     }
     if (std::ranges::any_of(list_proc_directory(directory + "/fd"), is_target)) {
