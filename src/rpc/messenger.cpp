@@ -22,6 +22,10 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 
 Task<Result<Bytes>> reject_call() { co_return make_error(EAGAIN, "the node serves no calls yet"); }
 
+struct Handshake : ListHook {
+  WaitQueue ended;
+};
+
 class NetworkMessenger final : public Messenger {
  public:
   NetworkMessenger(Environment environment, const Secret& secret,
@@ -230,12 +234,25 @@ class NetworkMessenger final : public Messenger {
       if (!connection) {
         log_warning("peer listener: {}", connection.error().to_string());
         co_await sleep_for(loop_, kAcceptRetryDelay);
-      } else if (tasks_.get_task_count() + calls_.get_task_count() > kMaxPendingConnectionCount) {
-        count_probe("rpc.too_many_connections");
-      } else {
+      } else if (try_admit_connection()) {
         tasks_.spawn(serve_connection(std::move(*connection)));
       }
     }
+  }
+
+  // At the limit, ends the oldest handshake, so that idle connections cannot keep a peer out.
+  bool try_admit_connection() {
+    if (tasks_.get_task_count() + calls_.get_task_count() <= kMaxPendingConnectionCount) {
+      return true;
+    }
+    count_probe("rpc.too_many_connections");
+    if (handshakes_.empty()) {
+      return false;
+    }
+    Handshake& oldest = handshakes_.front();
+    oldest.unlink();
+    oldest.ended.notify_all();
+    return true;
   }
 
   Task<> serve_connection(std::unique_ptr<Connection> connection) {
@@ -256,9 +273,20 @@ class NetworkMessenger final : public Messenger {
     co_return request;
   }
 
+  Task<Result<Buffer>> run_handshake(std::unique_ptr<Connection>& connection) {
+    std::optional<Result<Buffer>> request;
+    Handshake handshake;
+    handshakes_.push_back(handshake);
+    TaskScope scope(loop_);
+    scope.spawn_inline(store_result(receive_request(connection), request, handshake.ended));
+    if (!request) {
+      co_await handshake.ended.wait_until(loop_.get_time() + kHandshakeTimeout);
+    }
+    co_return request ? std::move(*request) : make_error(ETIMEDOUT);
+  }
+
   Task<Result<>> dispatch_request(std::unique_ptr<Connection> connection) {
-    const Buffer frame =
-        CO_TRY(co_await run_with_timeout(loop_, kHandshakeTimeout, receive_request(connection)));
+    const Buffer frame = CO_TRY(co_await run_handshake(connection));
     ByteReader reader(frame.get_span());
     const auto type = reader.read<RequestType>();
     if (type == RequestType::kSession) {
@@ -324,6 +352,7 @@ class NetworkMessenger final : public Messenger {
   CallHandler inspection_handler_;
   TaskScope calls_{loop_};
   TaskScope inspections_{loop_};
+  IntrusiveList<Handshake> handshakes_;  // Of incoming connections, oldest first.
   TaskScope tasks_{loop_};
 };
 

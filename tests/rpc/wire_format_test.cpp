@@ -309,6 +309,17 @@ TEST_F(WireFormatTest, RefusesConnectionsAboveLimitUntilSilentOnesTimeOut) {
   open_session();
 }
 
+TEST_F(WireFormatTest, SilentConnectionsAboveLimitDoNotDelayAPeer) {
+  std::vector<Task<Result<>>> attempts;
+  std::vector<std::unique_ptr<Connection>> connections;
+  while (attempts.size() < 4200) {
+    attempts.push_back(append_connection(connections));
+  }
+  ASSERT_OK(run_task(run_all(nodes_[1].process->get_environment().loop, std::move(attempts))));
+  open_session();
+  EXPECT_LT(simulator_->get_elapsed_time(), 5s);
+}
+
 TEST_F(WireFormatTest, ClosesSilentConnectionAfterHandshakeTimeout) {
   open_connection();
   EXPECT_EQ(get_error_code(run_task(connection_->receive())), ECONNRESET);
