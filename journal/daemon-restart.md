@@ -35,7 +35,7 @@ descriptor of each log writer, although its writes are durable by default.
 
 A resent request that is repeatable is executed again, and a change [is finished once](interrupted-calls.md). The new
 daemon joins only after the old lease, so a forwarded write cannot follow its own failure. If a resent request is
-running at the next crash it may be the cause, and the next daemon fails all resent requests.
+running at the next crash it may be the cause, and the next daemon fails all resent requests, [except after a `SIGKILL`](bugs/second_crash_fails_waiting_call.md).
 
 Before Linux 6.9, the plan was to give each daemon a clone of `/dev/fuse`, whose release fails its requests. Two
 things spoke against it: a mount of 1.1.1 has no clone, and a daemon with a thread that is blocked in an invalidation

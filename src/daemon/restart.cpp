@@ -105,6 +105,9 @@ Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonResta
       TRY(RecoveryMemory::map_file(context.shared_state_descriptor, find_recovery_copy(context)));
   SnapshotReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
   const uint64_t rejoin_count = memory->rejoin_count;
+  if (!restart.may_be_caused_by_request) {
+    memory->repeated_request_count = 0;
+  }
   memory.reset();  // It would count against RLIMIT_MEMLOCK.
   auto configuration = reader.read<DaemonConfiguration>();
   const NodeRestart node_restart{reader.read<VolumeId>(),

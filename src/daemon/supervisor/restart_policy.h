@@ -44,6 +44,9 @@ class RestartPolicy {
     return last_;
   }
 
+  // True if the crashes have followed each other so often that the backoff is at its maximum.
+  [[nodiscard]] bool is_in_crash_loop() const { return join_delay_ == kMaxJoinDelay; }
+
  private:
   std::optional<Schedule> last_;
   int failed_start_count_ = 0;

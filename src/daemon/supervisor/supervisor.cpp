@@ -7,6 +7,7 @@
 
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/log.h"
 #include "base/resource_limits.h"
@@ -135,6 +136,19 @@ class Supervisor {
            callbacks_.restart_daemon && mount_.get_channel().is_connected();
   }
 
+  // True if SIGKILL has ended it. waitid() cannot tell while one of its threads is blocked.
+  [[nodiscard]] bool was_daemon_killed() const {
+    constexpr int kExitCodeIndex = 52 - 2;  // In proc_pid_stat(5), counted from the name.
+    std::string text;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", daemon_.process_id)), text, '\0');
+    std::istringstream fields(text.substr(text.rfind(')') + 1));
+    std::string field;
+    for (int index = 0; index < kExitCodeIndex; ++index) {
+      fields >> field;
+    }
+    return fields && is_own_pid_namespace_mounted() && field == std::to_string(SIGKILL);
+  }
+
   Result<> restart_daemon(const sigset_t& signals) {
     const uint64_t last_request_id = TRY(check_recovery_memory());
     const TimePoint now = SystemClock().get_time();
@@ -151,8 +165,10 @@ class Supervisor {
     }
     std::this_thread::sleep_for(schedule->start_time - now);
     crashed_process_ids_.insert(daemon_.process_id);
+    // A request causes a SIGKILL only by exhausting the memory, which it would do again each time.
     const DaemonRestart restart{schedule->join_time,
-                                {crashed_process_ids_.begin(), crashed_process_ids_.end()}};
+                                {crashed_process_ids_.begin(), crashed_process_ids_.end()},
+                                !was_daemon_killed() || restart_policy_.is_in_crash_loop()};
     for (bool has_warned = false;; has_warned = true) {
       // The other threads only write to /dev/fuse, so the child can use any library.
       Result<> result = fork_daemon(mount_, state_pointer_, [&](const DaemonContext& context) {

@@ -35,6 +35,7 @@ struct DaemonContext {
 struct DaemonRestart {
   TimePoint join_time;
   std::vector<pid_t> crashed_process_ids;  // The last daemon, and earlier ones that still exist.
+  bool may_be_caused_by_request = true;
 };
 
 struct SupervisorCallbacks {
