@@ -11,7 +11,7 @@
 reserve is what a group has beyond its usual count.
 
 The limit remains on the volumes of earlier releases, on those that were grown from under about 530 MiB, and if a node
-of an earlier release has used the reserve. Taking it from their inodes would break the documented count.
+of an earlier release has used the reserve. They now have [a smaller one](old_volume_unlink_gives_enospc.md).
 
 **Cost.** 0.2% of the space of a new volume, and 0.06% from 1 TiB.
 

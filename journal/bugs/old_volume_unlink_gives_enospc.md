@@ -6,8 +6,9 @@
 
 **Cause:** Volumes of earlier releases have no reserve of records to extend the slot table.
 
-**Fix:** None yet.
+**Fix:** A volume whose inodes can fill half of a table, and that has no reserve, sets a hundredth of its records aside. That holds further open orphans for about a sixth of its inodes (calculated).
+A fifteenth would cover all, but would fail the creates of a volume with 94% of its inodes in use at its upgrade. A volume whose files already have those records gets the reserve as they are removed.
 
-**Cost:** None.
+**Cost:** Such a volume has 1% fewer inodes.
 
-**Test:** `known_issues/recovery/old_volume_unlink_gives_enospc.py`.
+**Test:** `regressions/space/old_volume_unlink_gives_enospc.py`.

@@ -82,6 +82,11 @@ uint64_t get_group_size(const Superblock& layout) {
 
 constexpr uint64_t kRecordAlignment = 64;
 
+// An orphan takes 16 bytes.
+bool can_fill_half_of_table(const Superblock& layout) {
+  return layout.records_per_group * layout.group_count * 16 > layout.slot_table_size / 2;
+}
+
 uint64_t count_file_records(const Superblock& layout, uint64_t group_size) {
   const uint64_t sectors_per_record = layout.slot_table_size == kMaxSlotAreaSize ? 128 : 32;
   return round_up(group_size / layout.sector_size / sectors_per_record, kRecordAlignment);
@@ -163,7 +168,9 @@ uint64_t Superblock::get_group_record_reserve() const {
   if (records_per_group > file_count + kRecordAlignment) {
     return records_per_group - file_count;
   }
-  return has_format_2 ? 1 : 0;  // The copy of the group header.
+  // mkfs has added none. A small share keeps creates working on a volume that is nearly full.
+  const uint64_t shared_count = can_fill_half_of_table(*this) ? records_per_group / 100 : 0;
+  return shared_count + (has_format_2 ? 1 : 0);  // With the copy of the group header.
 }
 
 uint64_t Superblock::get_units_per_group(UnitKind kind) const {
@@ -228,9 +235,8 @@ Result<Superblock> plan_layout(uint64_t volume_size, uint32_t sector_size, bool 
   const uint64_t group_size =
       (volume_size - layout.get_spare_offset() - layout.spare_size) / layout.group_count;
   layout.records_per_group = count_file_records(layout, group_size);
-  // If the inodes can fill half of a slot table, with 16 bytes each, the groups get records for its
-  // extensions. A half-full extension has at least 14 orphans.
-  if (layout.records_per_group * layout.group_count * 16 > layout.slot_table_size / 2) {
+  // The groups get records for the extensions of a table. A half-full one has at least 14 orphans.
+  if (can_fill_half_of_table(layout)) {
     layout.records_per_group += round_up(layout.records_per_group / 14, kRecordAlignment);
   }
   // The first value overestimates the block bitmap, so that the second one fits.
