@@ -13,3 +13,6 @@ treats it as damaged and leaves it. The salvage of a damaged log has gaps, and s
 
 **Test.** The scenario `replay_restores_stale_sector` and `ReplayTest.KeepsAHomeThatSeemsUnwrittenAlthoughItHadAnEarlierVersion`. The fixture of
 `ReplayTest` logged version 5 of unwritten sectors, which no node does, and now logs version 1. The rule never applied in all of `node_test`.
+
+**The salvage on format 1.** Each missing entry can have raised a version by one. So the rule now applies there if the first logged version exceeds that count by more than one. Below it, the
+destroyed home cannot be told from an unwritten one. The test is `ReplayTest.SalvageKeepsAHomeWithMoreEarlierVersionsThanMissingEntries`.

@@ -73,15 +73,18 @@ Task<Result<>> read_home_versions(LogLocation log, const SectorContents& content
   return run_all(log.loop, std::move(reads));
 }
 
-// The version before a sector's first update in a log without gaps was at home. So a home that
-// seems unwritten has been destroyed, and may have had a later version than the log.
-void detect_destroyed_homes(const std::vector<LogEntry>& entries, HomeVersions& versions) {
+// The version before a sector's first update in a log was at home. So a home that seems unwritten
+// has been destroyed, and may have had a later version than the log. If the log starts at
+// `first_sequence`, each entry that is missing from there on can have had one earlier update.
+void detect_destroyed_homes(const std::vector<LogEntry>& entries,
+                            std::optional<uint64_t> first_sequence, HomeVersions& versions) {
   const Metadata initial_record{MetadataType::kFreeRecord, kInitialRecordVersion};
   std::set<uint64_t> updated_offsets;
-  for (const LogEntry& entry : entries) {
+  for (uint64_t index = 0; const LogEntry& entry : entries) {
+    const uint64_t missing_count = first_sequence ? entry.sequence - *first_sequence - index++ : 0;
     for (const SectorUpdate& update : entry.updates) {
       if (update.metadata != initial_record && updated_offsets.insert(update.offset).second &&
-          update.metadata.version > 1 && versions.at(update.offset) == 0U) {
+          update.metadata.version > 1 + missing_count && versions.at(update.offset) == 0U) {
         log_warning("the home of the logged sector at offset {} has been overwritten",
                     update.offset);
         versions.at(update.offset).reset();
@@ -138,8 +141,9 @@ void add_logged_blocks(ReplayPlan& plan, const LogEntry& entry) {
 }
 
 // Fills `plan`, except its header and restorations. Removes the torn entries from `ring`.
-Task<Result<>> select_updates(LogLocation log, RingContents& ring, bool detects_destroyed_homes,
-                              ReplayPlan& plan) {
+// `first_sequence` is that of detect_destroyed_homes().
+Task<Result<>> select_updates(LogLocation log, RingContents& ring,
+                              std::optional<uint64_t> first_sequence, ReplayPlan& plan) {
   std::vector<LogEntry>& entries = ring.entries;
   SectorContents logged;
   for (const LogEntry& entry : entries) {
@@ -153,9 +157,7 @@ Task<Result<>> select_updates(LogLocation log, RingContents& ring, bool detects_
   std::ranges::copy(std::views::keys(logged), std::back_inserter(plan.logged_offsets));
   HomeVersions versions;
   CO_TRY(co_await read_home_versions(log, logged, versions));
-  if (detects_destroyed_homes) {
-    detect_destroyed_homes(entries, versions);
-  }
+  detect_destroyed_homes(entries, first_sequence, versions);
 
   const uint64_t durable_sequence = find_durable_sequence(entries, versions, log.superblock);
   for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
@@ -233,7 +235,7 @@ Task<Result<ReplayPlan>> plan_replay(LogLocation log, LogScan scan) {
   RingContents ring = CO_TRY(co_await read_ring(log, plan.header, scan));
   plan.ring_restorations = std::move(ring.restorations);
   uint64_t last_sequence = plan.header.tail_sequence - 1;
-  CO_TRY(co_await select_updates(log, ring, /*detects_destroyed_homes=*/true, plan));
+  CO_TRY(co_await select_updates(log, ring, /*first_sequence=*/std::nullopt, plan));
   for (const auto* entries : {&ring.trimmed_entries, &ring.entries}) {
     last_sequence = entries->empty() ? last_sequence : entries->back().sequence;
   }
@@ -259,14 +261,15 @@ Task<Result<ReplayPlan>> plan_salvage(LogLocation log) {
   if (log_id ? plan.header.has_format_2() : log.superblock.has_format_2) {
     entries = CO_TRY(co_await salvage_mirrored_ring(log, log_id));
   }
-  // Despite gaps, since the writers of format 2 initialize the home of each record.
-  const bool detects_destroyed_homes = entries.has_value();
+  // Gaps do not matter in format 2, whose writers initialize the home of each record.
+  std::optional<uint64_t> first_sequence;
   if (!entries) {
+    first_sequence = plan.header.tail_sequence;
     entries = CO_TRY(co_await salvage_plain_ring(log, log_id));
   }
   RingContents ring{.entries = std::move(*entries)};
   order_salvaged_entries(ring.entries, plan.header.tail_sequence);
-  CO_TRY(co_await select_updates(log, ring, detects_destroyed_homes, plan));
+  CO_TRY(co_await select_updates(log, ring, first_sequence, plan));
   co_return plan;
 }
 

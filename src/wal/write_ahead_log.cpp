@@ -305,6 +305,17 @@ Task<Result<>> WriteAheadLog::commit() {
   co_return co_await wait_until_durable(std::min(sequence, next_sequence_ - 1));
 }
 
+Task<Result<>> WriteAheadLog::commit_and_confirm() {
+  CO_TRY(co_await commit());
+  const uint64_t sequence = std::min(change_sequence_, durable_sequence_);
+  if (header_.has_format_2() || sequence <= std::max(confirmed_sequence_, get_settled_sequence())) {
+    co_return {};
+  }
+  needs_confirmation_ = true;
+  schedule_commit();
+  co_return co_await commit();
+}
+
 // The second caller ends the wait, so that a few threads do not all wait for the timeout.
 void WriteAheadLog::start_shared_commit() {
   if (!commit_deadline_) {
@@ -433,7 +444,9 @@ bool WriteAheadLog::try_seal_transaction() {
   is_commit_started_ = false;
   ++seal_count_;
   commit_progress_.notify_all();
-  if (!entry.updates.empty() || !block_writes.empty()) {
+  const bool has_change = !entry.updates.empty() || !block_writes.empty();
+  change_sequence_ = has_change ? entry.sequence : change_sequence_;
+  if (std::exchange(needs_confirmation_, false) || has_change) {
     append_entry(entry, std::move(block_writes));
   }
   return true;
@@ -455,6 +468,7 @@ void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> b
   }
 
   tasks_.spawn(write_transaction({.sequence = entry.sequence,
+                                  .durable_sequence = entry.durable_sequence,
                                   .has_copy = used_size <= get_log_copy_distance(superblock_),
                                   .position = position,
                                   .entry = encoded,
@@ -508,6 +522,7 @@ Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
     co_return;
   }
   durable_sequence_ = transaction.sequence;
+  confirmed_sequence_ = transaction.durable_sequence;
   durable_position_ = transaction.position + transaction.entry.size();
   commit_progress_.notify_all();
   committer_wakeup_.notify_all();

@@ -148,7 +148,11 @@ class WriteAheadLog {
   void advance_periodic_commit(Duration max_advance);
   // Returns when every change made so far is durable.
   Task<Result<>> commit();
-  // The same, but on a busy node first waits for up to 2 ms for the next commit of another caller.
+  // The same. In format 1, whose replay takes a damaged last entry for a torn one, it also waits
+  // for a later entry that states that the changes were durable.
+  Task<Result<>> commit_and_confirm();
+  // As commit(), but on a busy node first waits for up to 2 ms for the next commit of another
+  // caller.
   Task<Result<>> commit_shared();
   void start_shared_commit();
   // Starts no commit, so it can take kCommitInterval.
@@ -184,6 +188,7 @@ class WriteAheadLog {
  private:
   struct SealedTransaction {
     uint64_t sequence = 0;
+    uint64_t durable_sequence = 0;
     bool has_copy = true;  // In format 1.
     uint64_t position = 0;
     Buffer entry;
@@ -245,6 +250,7 @@ class WriteAheadLog {
   bool is_commit_started_ = false;
   std::optional<TimePoint> sharing_deadline_;  // Set while commit_shared() waits for a caller.
   uint64_t seal_count_ = 0;
+  bool needs_confirmation_ = false;  // It gets an entry even without a change.
 
   // The sectors that are newer than their home, by offset.
   boost::unordered_flat_map<uint64_t, SectorPtr> unwritten_;
@@ -262,8 +268,10 @@ class WriteAheadLog {
   uint64_t head_position_ = 0;
   uint64_t next_sequence_ = 1;
   uint64_t durable_sequence_ = 0;
-  uint64_t durable_position_ = 0;   // The end of that entry.
-  uint64_t checkpoint_target_ = 0;  // A caller waits for the tail to pass this sequence.
+  uint64_t change_sequence_ = 0;     // Of the last entry with a change.
+  uint64_t confirmed_sequence_ = 0;  // A durable entry states that this one was durable.
+  uint64_t durable_position_ = 0;    // The end of that entry.
+  uint64_t checkpoint_target_ = 0;   // A caller waits for the tail to pass this sequence.
 
   WaitQueue committer_wakeup_;
   WaitQueue checkpointer_wakeup_;

@@ -1,4 +1,6 @@
 // Writes that the disk acknowledges and then loses, and damage that resembles a torn commit.
+#include <gtest/gtest-spi.h>
+
 #include "format/sector.h"
 #include "sim_cluster/simulated_cluster.h"
 #include "support/result_matchers.h"
@@ -118,6 +120,98 @@ TEST_F(LostWriteTest, LockValueExposesAStaleBucket) {
   }
   EXPECT_EQ(get_error_code(reader_.open_file(path)), kErrorCorrupt);
   cluster_.kill_all_nodes();
+}
+
+// The parameter is the disk format.
+class LostAllocationTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(node_.start());
+    ASSERT_OK(node_.write_file("/old", ""));
+    ASSERT_OK(node_.write_file("/new", "first"));
+    ASSERT_OK(node_.stop());
+  }
+
+  void write_old_file() {
+    ASSERT_OK(node_.start());
+    ASSERT_OK(node_.write_file("/old", content_));
+    ASSERT_OK(node_.stop());
+  }
+
+  // Writes the old file, and then reverts every sector of the `types` in the groups.
+  void revert_sectors(const std::set<MetadataType>& types) {
+    std::map<uint64_t, Bytes> stale_sectors;
+    for (GroupIndex group = 0; group < superblock_.group_count; ++group) {
+      for (uint64_t offset = superblock_.get_group_offset(group);
+           offset < superblock_.get_first_unit(group, UnitKind::kBlock) * kBlockSize;
+           offset += superblock_.sector_size) {
+        const Bytes sector = disk_.read_image(offset, superblock_.sector_size);
+        if (types.contains(get_type(sector, offset))) {
+          stale_sectors[offset] = sector;
+        }
+      }
+    }
+    write_old_file();
+    for (const auto& [offset, sector] : stale_sectors) {
+      disk_.write_image(offset, sector);
+    }
+  }
+
+  [[nodiscard]] MetadataType get_type(ByteSpan data, uint64_t offset) const {
+    return decode_metadata(data.first(superblock_.sector_size), superblock_.volume_id, offset)
+        .value_or(Metadata{})
+        .type;
+  }
+
+  void expect_intact_old_file() {
+    ASSERT_OK(cluster_.start_all_nodes());
+    for (const size_t index : {0, 1}) {
+      std::ignore = cluster_.get_node(index).write_file("/new", std::string(4 * kMiB, 'n'));
+    }
+    EXPECT_TRUE(node_.read_file("/old") == content_);
+  }
+
+  SimulatedCluster cluster_{{.node_count = 2, .disk = {.size = 64 * kMiB}, .format = GetParam()}};
+  SimulatedDisk& disk_ = cluster_.get_disk();
+  const Superblock& superblock_ = cluster_.get_superblock();
+  SimulatedNode& node_ = cluster_.get_node(0);
+  const std::string content_ = std::string(20 * kMiB, 'o');
+};
+
+INSTANTIATE_TEST_SUITE_P(Format, LostAllocationTest, testing::Values(1, 2));
+
+TEST_P(LostAllocationTest, DroppedWritesOfAllRecordsOfAllocationLoseNothing) {
+  const std::set types{MetadataType::kSlotHeader, MetadataType::kSlotTable,
+                       MetadataType::kGroupHeader, MetadataType::kBitmap};
+  std::set<MetadataType> dropped_types;
+  std::set<uint64_t> dropped_offsets;
+  disk_.get_sector_faults().set_dropped_writes([&](uint64_t offset, ByteSpan data) {
+    const MetadataType type = get_type(data, offset);
+    if (!types.contains(type) || dropped_offsets.erase(offset) > 0) {
+      return false;
+    }
+    dropped_types.insert(type);
+    return dropped_offsets.insert(offset).second;
+  });
+  write_old_file();
+  disk_.get_sector_faults().clear_faults();
+  EXPECT_EQ(dropped_types, types);
+  expect_intact_old_file();
+  EXPECT_OK(cluster_.run_fsck());
+}
+
+TEST_P(LostAllocationTest, RevertedBitmapsLetNoFileBeOverwritten) {
+  revert_sectors({MetadataType::kBitmap});
+  expect_intact_old_file();
+}
+
+TEST_P(LostAllocationTest, RevertedHeadersAndBitmapsLetNoFileBeOverwritten) {
+  revert_sectors({MetadataType::kGroupHeader, MetadataType::kBitmap});
+  if (GetParam() == 1) {
+    expect_intact_old_file();
+  } else {  // A known issue: the header, its copy and the bitmap agree.
+    EXPECT_NONFATAL_FAILURE(expect_intact_old_file(), "content_");
+  }
 }
 
 }  // namespace

@@ -165,6 +165,20 @@ TEST_P(ReplayTest, KeepsAHomeThatSeemsUnwrittenAlthoughItHadAnEarlierVersion) {
   EXPECT_THAT(list_applied_entries(), ElementsAre(1));
 }
 
+TEST_P(ReplayTest, SalvageKeepsAHomeWithMoreEarlierVersionsThanMissingEntries) {
+  disk_.write_image(append_entry(1, 0), Bytes(1024));
+  content_.version = 2;
+  append_entry(2, 1);
+  content_.version = 3;
+  append_entry(3, 2);
+  const Result<ReplayPlan> plan =
+      run_task(plan_salvage({get_loop(), *device_, superblock_, kSlot}));
+  ASSERT_OK(plan);
+  std::vector<uint64_t> offsets;
+  std::ranges::transform(plan->updates, std::back_inserter(offsets), &SectorUpdate::offset);
+  EXPECT_THAT(offsets, ElementsAre(get_sector_offset(2), get_sector_offset(102)));
+}
+
 TEST_P(ReplayTest, AppliesAnEntryWhoseBlocksItsOwnNodeHasReused) {
   append_entry(1, 0);
   append_entry(2, 1);

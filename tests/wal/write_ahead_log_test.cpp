@@ -332,6 +332,19 @@ TEST_P(WriteAheadLogTest, ReplayRestoresEachErasedEntryFromItsCopy) {
   }
 }
 
+TEST_P(WriteAheadLogTest, ReplayReportsAConfirmedEntryWhoseCopiesAreErased) {
+  update_sector(load_sector(0), "confirmed");
+  ASSERT_OK(run_task(log_->commit_and_confirm()));
+  const uint64_t sequence = log_->get_durable_sequence();
+  ASSERT_OK(run_task(log_->commit_and_confirm()));
+  EXPECT_EQ(log_->get_durable_sequence(), sequence);
+  crash_node();
+  for (const uint64_t distance : {uint64_t{0}, get_log_copy_distance(superblock_)}) {
+    disk_.write_image(get_log_ring_offset(superblock_, kSlot) + distance, Bytes(512));
+  }
+  EXPECT_EQ(get_error_code(replay()), kErrorCorrupt);
+}
+
 TEST_P(WriteAheadLogTest, EntryWithoutRoomForACopyOverwritesNoOtherEntry) {
   const std::vector<SectorPtr> sectors = require_value(run_task(
       log_->load_sectors(get_sector_offset(0), get_log_ring_size(superblock_) * 2 / 3 / 512)));

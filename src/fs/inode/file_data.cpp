@@ -503,7 +503,7 @@ Task<Result<>> FileData::synchronize(InodeId id) {
     CO_TRY(co_await write_back(*inode));
   }
   CO_TRY(co_await deferred_writes_.commit_file(id));
-  co_return co_await volume_.log.commit();
+  co_return co_await volume_.log.commit_and_confirm();
 }
 
 Task<Result<>> FileData::discard_dirty_data(InodeId id) {

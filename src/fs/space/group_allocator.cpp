@@ -1,10 +1,10 @@
 #include "fs/space/group_allocator.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/log.h"
 #include "disk/zero_filling_read.h"
+#include "fs/space/usage_audit.h"
 #include "fs/space/withheld_blocks.h"
 #include "runtime/combinators.h"
 
@@ -117,11 +117,7 @@ Task<Result<>> GroupAllocator::scrub_bitmap(LockedGroup& group, UnitKind kind, b
       sectors = co_await group.fill_region(kind, first, count);
       has_filled_region = true;
     }
-    for (const SectorPtr& sector : CO_TRY(std::move(sectors))) {
-      for (const std::byte byte : sector->get_content().payload) {
-        used_count += std::popcount(std::to_integer<uint8_t>(byte));
-      }
-    }
+    used_count += count_set_bits(CO_TRY(std::move(sectors)));
   }
   if (has_filled_region) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
@@ -232,7 +228,25 @@ Task<Result<>> GroupAllocator::probe_group(GroupIndex index, const Request& requ
   co_return {};
 }
 
+Task<Result<>> GroupAllocator::audit_groups() {
+  if (!audit_result_) {
+    Result<> result = co_await audit_group_usage(volume_, table_);
+    if (!result && result.error().code != kErrorCorrupt) {
+      co_return result;
+    }
+    if (!result) {
+      log_error("{}", result.error().to_string());
+    }
+    audit_result_ = std::move(result);
+  }
+  co_return *audit_result_;
+}
+
 Task<Result<uint64_t>> GroupAllocator::claim(Request request) {
+  // A failure outlasts the conversion, which gives a reverted group valid sums.
+  if ((!volume_.has_format_2() && !superblock_.has_shared_blocks) || audit_result_) {
+    CO_TRY(co_await audit_groups());
+  }
   GroupIndex& last_group = last_group_.at(static_cast<size_t>(request.kind));
   // The first batch is the home group and the last one; the others cover the whole volume.
   std::set<GroupIndex> batch = {home_group_, last_group};
@@ -287,6 +301,10 @@ Task<Result<uint64_t>> GroupAllocator::count_free_withheld_blocks(LockedGroup& g
 
 Task<Result<uint64_t>> GroupAllocator::claim_from_group(GroupIndex index, const Request& request) {
   LockedGroup group = CO_TRY(co_await LockedGroup::lock(volume_, index));
+  if (!group.header.has_format_2() && !verified_bitmaps_.contains({index, request.kind})) {
+    CO_TRY(co_await group.verify_free_count(request.kind));
+    verified_bitmaps_.emplace(index, request.kind);
+  }
   const BitmapSummary& summary = group.header.get_summary(request.kind);
   const std::shared_ptr<const View> view = volume_.view;
   ClaimCursor cursor{view->quarantine, summary.first_free_sector};

@@ -30,7 +30,8 @@ class GroupAllocator : private LockHooks {
   GroupAllocator(Volume& volume, SlotTable& table);
 
   // Claims up to `request.count` units from one group, lowest address first. Returns their number,
-  // which is 0 if no group header on the disk shows a free unit. Skips withheld blocks.
+  // which is 0 if no group header on the disk shows a free unit. Skips withheld blocks. In format
+  // 1, fails with kErrorCorrupt if audit_group_usage() does.
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
   // units. The ranges of a damaged group stay in the slot table. So do those of a group that cannot
@@ -74,6 +75,7 @@ class GroupAllocator : private LockHooks {
   Task<Result<>> scrub_bitmap(LockedGroup& group, UnitKind kind, bool repairs);
 
   [[nodiscard]] uint64_t get_claimable_count(GroupHeader& header, const Request& request) const;
+  Task<Result<>> audit_groups();
   Task<Result<>> probe_group(GroupIndex index, const Request& request,
                              std::set<GroupIndex>& candidates);
   Task<Result<uint64_t>> claim_from_group(GroupIndex index, const Request& request);
@@ -96,6 +98,8 @@ class GroupAllocator : private LockHooks {
   // Where the last claim ended in each group whose first free blocks are withheld.
   std::map<GroupIndex, uint64_t> sector_hints_;
   std::map<GroupIndex, std::set<uint64_t>> updated_offsets_;
+  std::optional<Result<>> audit_result_;
+  std::set<std::pair<GroupIndex, UnitKind>> verified_bitmaps_;  // In format 1.
   uint64_t initialization_sequence_ = 0;  // Of the last first version of a bitmap sector.
   std::array<ReadAheadWindow, 2> uninitialized_bitmaps_;  // By UnitKind.
 };

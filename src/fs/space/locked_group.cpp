@@ -1,6 +1,7 @@
 #include "fs/space/locked_group.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -21,6 +22,16 @@ Result<Metadata> get_content(const Result<SectorPtr>& sector) {
 }
 
 }  // namespace
+
+uint64_t count_set_bits(const std::vector<SectorPtr>& bitmaps) {
+  uint64_t count = 0;
+  for (const SectorPtr& sector : bitmaps) {
+    for (const std::byte byte : sector->get_content().payload) {
+      count += std::popcount(std::to_integer<uint8_t>(byte));
+    }
+  }
+  return count;
+}
 
 Task<Result<LockedGroup>> LockedGroup::lock(const Volume& volume, GroupIndex index) {
   LockGuard guard = CO_TRY(co_await volume.lock(LockType::kGroup, index, LockMode::kExclusive));
@@ -109,6 +120,27 @@ Task<Result<std::vector<SectorPtr>>> LockedGroup::load_verified_bitmaps(UnitKind
   co_return std::vector(requested.begin(), requested.end());
 }
 
+Task<Result<>> LockedGroup::verify_free_count(UnitKind kind) {
+  const auto sectors =
+      co_await load_bitmaps(kind, 0, header.get_summary(kind).initialized_sector_count);
+  if (!sectors) {  // A claim notices a damaged sector when it needs it.
+    co_return sectors.error().code == kErrorCorrupt ? Result<>() : Failure(sectors.error());
+  }
+  co_return check_free_count(kind, *sectors);
+}
+
+Result<> LockedGroup::check_free_count(UnitKind kind, const std::vector<SectorPtr>& bitmaps) {
+  const uint64_t free_count =
+      volume_->superblock.get_units_per_group(kind) - count_set_bits(bitmaps);
+  if (header != kUnopenedGroupHeader && free_count != header.get_summary(kind).free_count) {
+    count_probe("fs.stale_bitmap_detected");
+    return make_error(kErrorCorrupt,
+                      "a write is lost: the bitmap has {} free units, but the header counts {}",
+                      free_count, header.get_summary(kind).free_count);
+  }
+  return {};
+}
+
 Task<Result<>> LockedGroup::add_bitmap_sums() {
   if (header.has_format_2()) {
     co_return {};
@@ -116,6 +148,7 @@ Task<Result<>> LockedGroup::add_bitmap_sums() {
   for (const UnitKind kind : {UnitKind::kRecord, UnitKind::kBlock}) {
     BitmapSummary& summary = header.get_summary(kind);
     const auto sectors = CO_TRY(co_await load_bitmaps(kind, 0, summary.initialized_sector_count));
+    CO_TRY(check_free_count(kind, sectors));
     for (size_t index = 0; index < sectors.size(); ++index) {
       update_bitmap_sum(summary.sums, get_bitmap_region_size(volume_->superblock, kind), index, {},
                         sectors[index]->get_content().payload);

@@ -6,6 +6,8 @@
 
 namespace rollfs {
 
+uint64_t count_set_bits(const std::vector<SectorPtr>& bitmaps);
+
 class LockedGroup {
  public:
   // Takes the lock in EX. Replaces a damaged or stale header with its copy, and the reverse. If the
@@ -21,6 +23,9 @@ class LockedGroup {
   [[nodiscard]] Task<Result<std::vector<SectorPtr>>> load_verified_bitmaps(UnitKind kind,
                                                                            uint64_t first,
                                                                            uint64_t count) const;
+  // For a header without sums. Reads the whole bitmap, and fails with kErrorCorrupt if its number
+  // of clear bits differs from that in the header.
+  Task<Result<>> verify_free_count(UnitKind kind);
   // Durably sets all bits in the initialized sectors of one region. Updates only its sum in
   // `header`.
   Task<Result<std::vector<SectorPtr>>> fill_region(UnitKind kind, uint64_t first, uint64_t count);
@@ -39,6 +44,7 @@ class LockedGroup {
   Task<Result<>> add_header_sector(uint64_t offset, Result<SectorPtr> sector);
   [[nodiscard]] Task<Result<std::vector<SectorPtr>>> load_bitmaps(UnitKind kind, uint64_t begin,
                                                                   uint64_t end) const;
+  Result<> check_free_count(UnitKind kind, const std::vector<SectorPtr>& bitmaps);
   Task<Result<>> add_bitmap_sums();
   Task<Result<>> try_add_copy();
 
