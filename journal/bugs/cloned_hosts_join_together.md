@@ -17,3 +17,7 @@ the other host's admission; that host is then evicted, and its rejoin is refused
 **Cost.** One more check if joins overlap. On iSCSI, no node joins a cluster with more than about 800 registrations.
 
 **Test.** `InitiatorCheckTest` and `ScsiPortTest.DoesNotTrustAFullStatusThatLioHasTruncated`. Neither has run against a target.
+
+**The paused host.** No check at the join can find it: it may already be evicted, and it equals an earlier mount of this host. So a node that has issued no write for 3.75 s now
+reads the keys before its next one, and is fenced if its own is gone. That costs one command after such a pause. It does not cover a pause that the node's clock omits, or writes of
+the superblock. The test is `InitiatorCheckTest.HostThatWasPausedThroughoutTheCheckWritesNoMore`.

@@ -11,7 +11,7 @@ stopped for up to an hour, and the health verdict was only a warning.
 the whole no entry is sealed until the tail advances. That is the existing rule for a full ring, in which a checkpoint
 waits for no commit, so it adds no deadlock. Making `has_capacity()` false instead was rejected for that reason. One
 entry can still exceed the budget, by at most an eighth of the ring. Exhaustion is now a critical health problem. Enough
-failures still exhaust any finite space: `kills_exhaust_small_converted_volume` shows that.
+failures still exhaust any finite space: see [the small volumes](kills_exhaust_small_converted_volume.md).
 
 **Cost:** One hash map update per logged sector. With 64 members and an empty quarantine, a node checkpoints after about
 70 sectors that are over 32 KiB apart (calculated).

@@ -14,3 +14,6 @@ repair. The stand-in derives its identifier from the inode of its directory, rel
 device by different WWIDs, a cold start after a crash needs a host of the last coordinator's kind, or the option.
 
 **Test:** The scenario `plain_mount_accepts_unwitnessed_copy`, and `DeviceTopologyTest.IdentifiesADeviceByItsWwid`.
+
+**No fix for the rest.** Without a stored identifier or a member that answers, the copy and the crashed original return the same bytes and the same keys to every command. A mount
+can only refuse both, which would stop each volume of 1.2.1 at its first mount after a power loss. `plain_mount_accepts_copy_of_old_volume` is the expected failure.

@@ -12,3 +12,6 @@ reservations keep it.
 **Cost.** A node of an earlier release that was no member, and mounts during that repair, may have to be mounted again.
 
 **Test.** The scenario `reserved_copy_blocks_original`.
+
+**Other copies.** The repair now also draws one if the superblock names another device, whatever the view has. That leaves devices without a WWID, volumes that only 1.2.1 has
+coordinated, and a copy that is mounted without a repair. The test is the scenario `unmounted_copy_blocks_original`.

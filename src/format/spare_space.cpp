@@ -14,6 +14,9 @@ constexpr size_t kRedirectionEighths = 5;
 constexpr size_t kMinShareCount = 4;
 // Covers the sectors of one operation.
 constexpr size_t kMinRegionCount = 16;
+// The headers of a log, and the window of a reused ring.
+constexpr size_t kOverheadRegionCount = 4;
+constexpr size_t kMaxReservedShareCount = 64;
 
 size_t get_max_entry_count(const View& view, size_t eighths) {
   const size_t used_size = get_max_view_record_size(view) - get_encoded_size(view.quarantine);
@@ -91,15 +94,33 @@ uint64_t get_max_redirected_gap_size(const Superblock& superblock) {
   return std::min(spare_size / kSpareSizePerGapByte, kMaxRedirectedGapSize);
 }
 
-RedirectionBudget compute_redirection_budget(const View& view, const Superblock& superblock) {
+namespace {
+
+RedirectionBudget count_free_regions(const View& view, const Superblock& superblock) {
   const uint64_t region_size =
       std::max<uint64_t>(get_max_redirected_gap_size(superblock), superblock.sector_size);
   const size_t max_count = get_max_redirection_count(view);
-  const size_t free_count =
-      std::min(max_count - std::min(max_count, view.quarantine.redirections.size()),
-               sum_sizes(list_free_spare_ranges(view, superblock)) / region_size);
+  return {region_size,
+          std::min(max_count - std::min(max_count, view.quarantine.redirections.size()),
+                   sum_sizes(list_free_spare_ranges(view, superblock)) / region_size)};
+}
+
+}  // namespace
+
+RedirectionBudget compute_redirection_budget(const View& view, const Superblock& superblock) {
+  const auto [region_size, free_count] = count_free_regions(view, superblock);
   return {region_size,
           std::max(free_count / std::max(view.members.size(), kMinShareCount), kMinRegionCount)};
+}
+
+bool has_spare_reserve(const View& view, const Superblock& superblock) {
+  if (view.quarantine.is_empty()) {
+    return true;
+  }
+  const size_t node_count =
+      std::min(view.members.size() + view.recoveries.size() + 1, kMaxReservedShareCount);
+  return count_free_regions(view, superblock).region_count >=
+         node_count * (kMinRegionCount + kOverheadRegionCount);
 }
 
 }  // namespace rollfs

@@ -31,4 +31,8 @@ struct RedirectionBudget {
 
 RedirectionBudget compute_redirection_budget(const View& view, const Superblock& superblock);
 
+// True if the spare space that remains covers the failure of one more member and of all others,
+// up to 64, with the smallest budget.
+bool has_spare_reserve(const View& view, const Superblock& superblock);
+
 }  // namespace rollfs

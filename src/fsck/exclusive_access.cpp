@@ -1,9 +1,12 @@
 #include "fsck/exclusive_access.h"
 
 #include "base/log.h"
+#include "disk/verified_write.h"
+#include "disk/zero_filling_read.h"
 #include "fsck/spare_scan.h"
 #include "membership/heartbeat_area.h"
 #include "membership/lost_view.h"
+#include "membership/quarantine/transition.h"
 #include "membership/view_transition.h"
 #include "membership/volume_state.h"
 #include "membership/write_superblock.h"
@@ -22,14 +25,7 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
   CO_TRY(co_await acquire_unused_disk(environment_, disk_, superblock_));
   CO_TRY(co_await load_view(report));
   CO_TRY(report.output_status);
-  // The nodes of a copy must not answer those of the original. A node of an earlier release that
-  // waits to join keeps the secret that it has read. Only the original can have such a node, and
-  // there the writer of the view has the reservation.
-  const bool has_only_this_release = !view_.members.empty() && view_.recoveries.empty() &&
-                                     std::ranges::all_of(view_.members, [](const Member& member) {
-                                       return member.software_version == ROLLFS_VERSION;
-                                     });
-  if (has_only_this_release || (view_.writer_key != 0 && holder != view_.writer_key)) {
+  if (needs_new_secret(holder)) {
     environment_.random.fill_bytes(superblock_.secret);
     superblock_.rotation = {superblock_.rotation.version};
   }
@@ -44,13 +40,78 @@ Task<Result<>> ExclusiveAccess::acquire(RepairReport& report) {
     }
   }
   view_.writer_key = 0;  // Otherwise a view without members would invite a cold start.
+  finish_moves(view_, /*failed_ranges=*/{{0, UINT64_MAX}});
   CO_TRY(co_await commit_view());
+  volume_disk_.set_redirections(view_.quarantine.redirections);
   tasks_.spawn(run_keepalive());
   if (heartbeats != silent_heartbeats) {
     // A member renewed its lease just before it was fenced.
     co_await sleep_for(environment_.loop, view_.timeouts.silence);
   }
   co_return {};
+}
+
+// The nodes of a copy must not answer those of the original. A node of an earlier release that
+// waits to join keeps the secret that it has read. Only the original can have such a node, and
+// there the writer of the view has the reservation.
+bool ExclusiveAccess::needs_new_secret(std::optional<ReservationKey> previous_holder) const {
+  const bool has_only_this_release = !view_.members.empty() && view_.recoveries.empty() &&
+                                     std::ranges::all_of(view_.members, [](const Member& member) {
+                                       return member.software_version == ROLLFS_VERSION;
+                                     });
+  const bool is_other_device =
+      superblock_.device_identity != 0 && superblock_.device_identity != disk_.get_identity();
+  return is_other_device || has_only_this_release ||
+         (view_.writer_key != 0 && previous_holder != view_.writer_key);
+}
+
+Task<> ExclusiveAccess::record_repeated_write(DiskRange range) {
+  repeated_ranges_.push_back(range);
+  co_return;
+}
+
+Task<Result<>> ExclusiveAccess::quarantine_ranges(std::vector<DiskRange> ranges,
+                                                  RepairReport& report) {
+  std::ranges::copy(std::exchange(repeated_ranges_, {}), std::back_inserter(ranges));
+  if (ranges.empty() || !has_feature(view_.active_version, kQuarantineFeature)) {
+    co_return {};
+  }
+  auto [withheld_ranges, redirected_ranges] = classify_ranges(ranges, superblock_);
+  for (bool is_first = true; is_first || !redirected_ranges.empty(); is_first = false) {
+    Mutex::Guard guard = co_await view_mutex_.lock();
+    withhold_ranges(view_, std::exchange(withheld_ranges, {}));
+    const size_t remaining_count = start_redirections(view_, superblock_, redirected_ranges).size();
+    if (remaining_count > 0) {
+      // No mount can end the quarantine before the repair has finished, so it cannot wait.
+      report.add_action(fmt::format(
+          "no spare space is left to protect {} ranges from late writes; mount only once the "
+          "array holds no command of the failed nodes, and check the volume again before",
+          remaining_count));
+    }
+    CO_TRY(co_await commit_view());
+    guard.reset();
+    redirected_ranges = CO_TRY(co_await copy_moving_ranges());
+    guard = co_await view_mutex_.lock();
+    finish_moves(view_, redirected_ranges);
+    CO_TRY(co_await commit_view());
+  }
+  volume_disk_.set_redirections(view_.quarantine.redirections);
+  co_return {};
+}
+
+Task<Result<std::vector<DiskRange>>> ExclusiveAccess::copy_moving_ranges() {
+  std::vector<DiskRange> repeated_ranges;
+  for (const Redirection& move : view_.quarantine.redirections) {
+    if (move.is_moving()) {
+      const Buffer content = CO_TRY(co_await read_or_zero_fill(disk_, move.location, move.size));
+      const TimePoint issue_time = environment_.loop.get_time();
+      CO_TRY(co_await write_and_verify(disk_, move.destination, content));
+      if (disk_.may_have_repeated_write(issue_time)) {
+        repeated_ranges.push_back({move.offset, move.size});
+      }
+    }
+  }
+  co_return repeated_ranges;
 }
 
 Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
@@ -67,7 +128,13 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
                          "the volume uses protocol version {}; this binary supports {}",
                          format_version(version), format_versions(versions));
   }
-  const Result<ViewPointer> view = co_await store_.read_newest_view();
+  Result<ViewPointer> view = co_await store_.read_newest_view();
+  if (view) {
+    if (const Result<> result = co_await check_view_not_reverted(store_, **view, heartbeats);
+        !result) {
+      view = Failure(result.error());
+    }
+  }
   if (view) {
     view_ = **view;
     const bool is_lost =
@@ -93,7 +160,7 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
 void ExclusiveAccess::include_heartbeats(const std::vector<Heartbeat>& heartbeats) {
   for (const Heartbeat& heartbeat : heartbeats) {
     view_.used_slot_count = std::max<SlotIndex>(view_.used_slot_count, heartbeat.id.slot + 1);
-    view_.epoch = std::max(view_.epoch, heartbeat.view_epoch);
+    view_.epoch = std::max({view_.epoch, heartbeat.view_epoch, heartbeat.id.incarnation});
   }
 }
 
@@ -106,9 +173,11 @@ Task<Result<>> ExclusiveAccess::commit_view() {
 
 Task<> ExclusiveAccess::run_keepalive() {
   while (!is_releasing_) {
+    Mutex::Guard guard = co_await view_mutex_.lock();
     if (const Result<> result = co_await commit_view(); !result) {
       log_warning("cannot renew the exclusive access: {}", result.error().to_string());
     }
+    guard.reset();
     if (!is_releasing_) {
       co_await release_requested_.wait_until(environment_.loop.get_time() +
                                              (view_.timeouts.silence / 4));

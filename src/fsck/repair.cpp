@@ -4,9 +4,9 @@
 
 #include "fsck/exclusive_access.h"
 #include "fsck/passes.h"
+#include "fsck/repair_logs.h"
 #include "fsck/repair_passes.h"
 #include "fsck/superblock_recovery.h"
-#include "membership/quarantine/redirecting_device.h"
 #include "membership/write_superblock.h"
 
 namespace rollfs {
@@ -84,12 +84,13 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
   const bool was_interrupted = std::exchange(superblock.is_under_repair, true);
   ExclusiveAccess access(environment, disk, superblock);
   CO_TRY(co_await access.acquire(report));
-  RedirectingDevice volume_disk(environment.loop, disk, access.get_view().quarantine);
+  BlockDevice& volume_disk = access.get_volume_disk();
   bool has_damaged_log = false;
   {
     RepairContext context(environment, volume_disk, superblock, handle_progress, report);
-    has_damaged_log = CO_TRY(co_await salvage_logs(context));
+    has_damaged_log = CO_TRY(co_await salvage_logs(context, access));
   }
+  CO_TRY(co_await access.quarantine_ranges({}, report));
 
   // Without members, an orphan is a problem, and so the repair frees it.
   const View empty_view;
@@ -105,6 +106,7 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
       RepairContext context(environment, volume_disk, superblock, handle_progress, report);
       context.withheld_ranges = access.get_view().quarantine.withheld_ranges;
       is_rebuilt = CO_TRY(co_await rebuild_metadata(context, erases_stale_inodes));
+      CO_TRY(co_await access.quarantine_ranges({}, report));
     }
     Superblock provisional = superblock;
     provisional.has_unwritten_extents = true;  // This check counts them.

@@ -1,12 +1,16 @@
-#include "fsck/repair_passes.h"
+#include "fsck/repair_logs.h"
+
+#include "wal/late_write_targets.h"
 #include "wal/replay.h"
 
 namespace rollfs {
 namespace {
 
-Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot, bool& has_damaged_log) {
+Task<Result<>> salvage_log(RepairContext& context, ExclusiveAccess& access, SlotIndex slot,
+                           bool& has_damaged_log) {
   const LogLocation log{context.loop, context.disk, context.superblock, slot};
   Result<ReplayPlan> result = co_await plan_replay(log);
+  const bool may_be_open = !result || result->header.log_id != LogHeader::kClosed;
   if (!result && result.error().code == kErrorCorrupt) {
     has_damaged_log = true;
     context.add_action(
@@ -15,6 +19,10 @@ Task<Result<>> salvage_log(RepairContext& context, SlotIndex slot, bool& has_dam
     result = co_await plan_salvage(log);
   }
   ReplayPlan plan = CO_TRY(std::move(result));
+  if (may_be_open) {
+    std::vector<DiskRange> ranges = CO_TRY(co_await list_late_write_targets(log, plan));
+    CO_TRY(co_await access.quarantine_ranges(std::move(ranges), context.result));
+  }
   CO_TRY(context.result.output_status);
   co_return co_await apply_replay_plan(log, std::move(plan));
 }
@@ -35,7 +43,7 @@ Task<Result<>> list_slot_unless_closed(RepairContext& context, SlotIndex slot,
 
 }  // namespace
 
-Task<Result<bool>> salvage_logs(RepairContext& context) {
+Task<Result<bool>> salvage_logs(RepairContext& context, ExclusiveAccess& access) {
   constexpr size_t kMaxConcurrentHeaderCount = 128;
   std::set<SlotIndex> slots;
   std::vector<Task<Result<>>> reads;
@@ -48,7 +56,7 @@ Task<Result<bool>> salvage_logs(RepairContext& context) {
   std::vector<Task<Result<>>> replays;
   replays.reserve(slots.size());
   for (const SlotIndex slot : slots) {
-    replays.push_back(salvage_log(context, slot, has_damaged_log));
+    replays.push_back(salvage_log(context, access, slot, has_damaged_log));
   }
   // One at a time: if the home of a sector is stale, several logs can have a newer version.
   CO_TRY(co_await context.run_phase("replaying logs", std::move(replays), 1));

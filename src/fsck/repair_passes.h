@@ -1,14 +1,10 @@
-// The passes of a repair, in the order in which they run. Each fails only on an I/O error.
+// The passes of a repair after salvage_logs(), in their order. Each fails only on an I/O error.
 #pragma once
 
 #include "fsck/bitmap.h"
 #include "fsck/repair_context.h"
 
 namespace rollfs {
-
-// Writes home what is intact of every log that is open or has a damaged header, and closes it.
-// Returns true if one was damaged.
-Task<Result<bool>> salvage_logs(RepairContext& context);
 
 // Reads which units the slot tables list as unused, or as those of orphans. Read-only.
 Task<Result<>> read_unused_units(RepairContext& context);

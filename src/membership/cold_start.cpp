@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "membership/fencing.h"
+#include "membership/heartbeat_area.h"
 #include "membership/lost_view.h"
 #include "membership/quarantine/keeper.h"
 #include "membership/retry.h"
@@ -19,6 +20,19 @@ Task<Result<>> commit_view(MembershipContext& context, const View& previous, Vie
   assign_shards(previous, next);
   co_return co_await retry_operation(
       context.loop, [&] { return context.store.write_view(next); }, deadline);
+}
+
+// A reverted view lacks the later members and redirections.
+Task<Result<ViewPointer>> read_last_view(MembershipContext& context) {
+  const std::vector<Heartbeat> heartbeats =
+      CO_TRY(co_await read_all_heartbeats(context.disk, context.superblock));
+  const ViewPointer view = CO_TRY(co_await context.store.read_view_as_holder());
+  const Result<> result = co_await check_view_not_reverted(context.store, *view, heartbeats);
+  if (!result && result.error().code == kErrorCorrupt) {
+    co_return make_error(kErrorCorrupt, "{}; run `rollfs fsck --repair`", result.error().message);
+  }
+  CO_TRY(result);
+  co_return view;
 }
 
 // Evicts the members of a view, and recovers every slot.
@@ -107,7 +121,7 @@ class VolumeRecovery {
         deadline_));
 
     QuarantineKeeper keeper(
-        loop, context_.disk, context_.superblock,
+        loop, context_.writable_disk, context_.superblock,
         {.get_view = [this]() -> const View& { return view_; },
          .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
          .wait_for_members = [this] { return wait_for_own_commands(); },
@@ -145,8 +159,8 @@ class VolumeRecovery {
 
 Task<Result<NodeId>> run_cold_start(MembershipContext& context, Member candidate,
                                     TimePoint deadline) {
-  const ViewPointer stored_view = CO_TRY(co_await retry_operation(
-      context.loop, [&] { return context.store.read_view_as_holder(); }, deadline));
+  const ViewPointer stored_view = CO_TRY(
+      co_await retry_operation(context.loop, [&] { return read_last_view(context); }, deadline));
   View view = CO_TRY(co_await retry_operation(
       context.loop,
       [&] {

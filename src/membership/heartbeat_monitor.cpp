@@ -77,7 +77,7 @@ bool HeartbeatMonitor::record_sector(NodeId id, ByteSpan sector, TimePoint read_
     Observation& previous = entry->second;
     previous.is_unreadable = false;
     if (now - std::exchange(previous.read_time, read_time) > kMaxObservationGap) {
-      previous.renewal_bound = std::max(previous.renewal_bound, now - kMaxObservationGap);
+      previous.renewal_bound = now;  // A late write can have restored the heartbeat.
       previous.continuous_since = now;
     }
     return false;
@@ -180,7 +180,9 @@ TimePoint HeartbeatMonitor::get_lease_bound(NodeId id, Duration lease) const {
   const TimePoint bound = observation.renewal_bound + add_clock_margin(lease);
   // The late copy of a completed heartbeat could hide the renewals of a writer that still runs.
   if (!heartbeat->issue_time || !observation.refuses_connections) {
-    return bound;
+    return heartbeat->issue_time
+               ? std::max(bound, loop_.get_time() + add_clock_margin(kHideableLease))
+               : bound;
   }
   return std::min(
       bound, std::max(observation.issue_bound + add_clock_margin(lease),

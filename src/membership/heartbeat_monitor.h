@@ -18,6 +18,9 @@ inline constexpr Duration kMaxObservationGap = 1s;
 // writer states its issue times.
 inline Duration get_read_back_lease(Duration lease) { return lease / 4; }
 
+// The same for a heartbeat that the late copy of a repeated one can still hide from an observer.
+inline constexpr Duration kHideableLease = 100ms;
+
 // Returns the member that `heartbeat` means by `slot`, or null if a later one has that slot now.
 const Member* find_reported_member(const View& view, const Heartbeat& heartbeat, SlotIndex slot);
 

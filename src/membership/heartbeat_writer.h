@@ -13,7 +13,9 @@ namespace rollfs {
 // the lease duration, further ones overtake it, and show that the member is alive. If only the
 // reply was lost, the repetition restores a content that an observer has seen before, and can hide
 // them from it. So they renew the lease only after they have stayed on the disk for
-// kMaxObservationGap, and only while reads still return them.
+// kMaxObservationGap, and only while reads still return them. The same holds after a heartbeat
+// that may have been repeated, until a later one has stayed that long. Meanwhile, each read
+// gives kHideableLease.
 class HeartbeatWriter {
  public:
   struct Callbacks {
@@ -42,8 +44,8 @@ class HeartbeatWriter {
  private:
   Task<> write_heartbeat();
   // Returns the sequence of this member's heartbeat on the disk, or 0.
-  Task<uint64_t> read_stored_sequence();
-  Task<> renew_while_stored(uint64_t sequence, TimePoint max_expiry);
+  Task<uint64_t> read_stored_sequence(Duration timeout);
+  Task<> renew_while_stored(uint64_t sequence, Duration lease, TimePoint max_expiry);
 
   MembershipContext& context_;
   Timeouts timeouts_;
@@ -51,7 +53,9 @@ class HeartbeatWriter {
   TimePoint lease_expiry_{};
   NodeId id_;
   uint64_t issued_sequence_ = 0;
-  uint64_t flushed_sequence_ = 0;  // No earlier heartbeat can replace this one.
+  uint64_t flushed_sequence_ = 0;        // No earlier heartbeat can replace this one.
+  uint64_t repeated_sequence_ = 0;       // The last heartbeat whose first copy may still land.
+  bool has_repeated_heartbeat_ = false;  // An observer may have seen nothing after that one.
   uint64_t success_count_ = 0;
   size_t pending_count_ = 0;
   std::optional<bool> has_latest_succeeded_;  // Empty while the latest heartbeat is pending.

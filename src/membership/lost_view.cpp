@@ -9,6 +9,11 @@
 namespace rollfs {
 namespace {
 
+// An incarnation is the epoch of the admission.
+uint64_t get_known_epoch(const Heartbeat& heartbeat) {
+  return std::max(heartbeat.view_epoch, heartbeat.id.incarnation);
+}
+
 // A slot that `view` lists is replayed in any case.
 void add_recovery_if_unlisted(View& view, NodeId id, ReservationKey key) {
   const auto position = std::ranges::lower_bound(
@@ -29,11 +34,24 @@ Task<Result<std::vector<Heartbeat>>> read_heartbeats_of_lost_view(BlockDevice& d
     co_return std::vector<Heartbeat>();
   }
   std::vector<Heartbeat> heartbeats = CO_TRY(co_await read_all_heartbeats(disk, superblock));
-  // An incarnation is the epoch of the admission.
   std::erase_if(heartbeats, [&](const Heartbeat& heartbeat) {
-    return std::max(heartbeat.view_epoch, heartbeat.id.incarnation) <= view.epoch;
+    return get_known_epoch(heartbeat) <= view.epoch;
   });
   co_return heartbeats;
+}
+
+Task<Result<>> check_view_not_reverted(ViewStore& store, const View& view,
+                                       const std::vector<Heartbeat>& heartbeats) {
+  const auto newest = std::ranges::max_element(heartbeats, {}, get_known_epoch);
+  if (newest == heartbeats.end() || get_known_epoch(*newest) <= view.epoch) {
+    co_return {};
+  }
+  const bool is_intact = CO_TRY(co_await store.has_intact_other_copy(view.epoch));
+  if (is_intact) {
+    co_return make_error(kErrorCorrupt, "the view record has reverted from view {} to view {}",
+                         get_known_epoch(*newest), view.epoch);
+  }
+  co_return {};
 }
 
 std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& heartbeats,

@@ -24,4 +24,10 @@ std::optional<ProtocolVersion> find_later_version(const std::vector<Heartbeat>& 
 Task<Result<View>> include_lost_view(BlockDevice& disk, const Superblock& superblock, View view,
                                      ReservationKey own_key);
 
+// Fails with kErrorCorrupt if both copies of the record of `view` are intact, but one of
+// `heartbeats` states a later view, as after late writes to both. `view` must have been the newest
+// one when `heartbeats` were read.
+Task<Result<>> check_view_not_reverted(ViewStore& store, const View& view,
+                                       const std::vector<Heartbeat>& heartbeats);
+
 }  // namespace rollfs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "membership/heartbeat_monitor.h"
+#include "membership/key_verifying_device.h"
 #include "membership/membership.h"
 #include "membership/messages.h"
 #include "membership/quarantine/redirecting_device.h"
@@ -22,9 +23,10 @@ struct MembershipContext {
   std::function<Task<>(QuarantineRequest)> request_quarantine;
 
   EventLoop& loop = environment.loop;
-  ViewStore store{disk, superblock};
+  KeyVerifyingDevice writable_disk{loop, disk, key};  // For all writes.
+  ViewStore store{writable_disk, superblock};
   HeartbeatMonitor monitor{loop, disk, superblock};
-  RedirectingDevice volume_disk{loop, disk,
+  RedirectingDevice volume_disk{loop, writable_disk,
                                 [this](DiskRange range) { return quarantine_ranges({range}); }};
 
   // Tells the disk once the volume has format 2.

@@ -88,6 +88,12 @@ Result<NodeId> admit_member(View& next, Member candidate, const Superblock& supe
   if (!slot) {
     return make_error(EBUSY, "the table of slot {} is in use as spare space", free_slots.front());
   }
+  // An exhaustion would stall every member at the next failure. This delays only the candidate.
+  if (!next.members.empty() && !has_spare_reserve(next, superblock)) {
+    return make_error(EBUSY,
+                      "recent failures have left only the spare space that the members need; wait "
+                      "for up to an hour, or see `rollfs node end-quarantine --help`");
+  }
   TRY(check_record_capacity(next, candidate.node_name));
   const NodeId id{.slot = *slot, .incarnation = next.epoch};
   candidate.id = id;

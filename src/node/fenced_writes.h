@@ -6,8 +6,7 @@
 
 namespace rollfs {
 
-// Returns the log itself, its headers, what its entries name, and the blocks in its slot table.
-// That also covers an earlier replayer. Fails as plan_replay() does.
+// For the log of a fenced node, before its replay. Fails as plan_replay() does.
 Task<Result<std::vector<DiskRange>>> list_late_write_targets(LogLocation log);
 
 // For the closed log of a joining node. If `quarantine` withholds it, returns the ranges that must

@@ -99,6 +99,56 @@ TEST(InitiatorCheckTest, RefusesOneOfTwoHostsThatJoinAtTheSameTime) {
   }
 }
 
+// The disk as a host sees it whose key another host with its initiator name has replaced.
+class ReplacedKeyDevice final : public ForwardingDevice {
+ public:
+  using ForwardingDevice::ForwardingDevice;
+
+  Task<Result<std::vector<ReservationKey>>> read_keys() override {
+    return is_replaced ? Result<std::vector<ReservationKey>>() : ForwardingDevice::read_keys();
+  }
+  Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override {
+    late_write_count += is_replaced ? 1 : 0;
+    return ForwardingDevice::write(offset, std::move(data), durability);
+  }
+
+  bool is_replaced = false;
+  size_t late_write_count = 0;
+};
+
+Task<> run_paused_host(TestCluster& cluster, TestNode& node, ReplacedKeyDevice& disk,
+                       bool& is_fenced) {
+  const Environment environment = node.process.get_environment();
+  const Superblock& superblock = cluster.get_superblock();
+  const auto messenger =
+      Messenger::create(environment, superblock.secret, node.options.address).value();
+  Membership membership(environment, disk, superblock, *messenger, node.options,
+                        {.on_view = [](const auto& /*view*/) {},
+                         .on_fenced = [&is_fenced](const Error& /*cause*/) { is_fenced = true; }});
+  EXPECT_OK(co_await membership.join());
+  co_await sleep_for(environment.loop, 60s);
+}
+
+TEST(InitiatorCheckTest, HostThatWasPausedThroughoutTheCheckWritesNoMore) {
+  TestCluster cluster({.node_count = 1});
+  TestNode& node = cluster.get_node(0);
+  const std::unique_ptr<BlockDevice> session = cluster.get_disk().open_device(node.process);
+  ReplacedKeyDevice disk(*session);
+  bool is_fenced = false;
+  node.tasks.spawn(run_paused_host(cluster, node, disk, is_fenced));
+  cluster.run_for(2s);
+  for (const bool is_replaced : {false, true}) {
+    node.process.set_paused(true);
+    cluster.run_for(Timeouts().silence);
+    disk.is_replaced = is_replaced;
+    node.process.set_paused(false);
+    cluster.run_for(2s);
+    EXPECT_EQ(is_fenced, is_replaced);
+  }
+  EXPECT_EQ(disk.late_write_count, 0);
+  node.tasks.cancel_all();
+}
+
 TEST(InitiatorCheckTest, DoesNotTakeBackARegistrationFromAHostThatIsJoining) {
   TestCluster cluster({.node_count = 2});
   ASSERT_OK(cluster.join_node(0));

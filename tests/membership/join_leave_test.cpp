@@ -367,6 +367,8 @@ TEST(VolumeStateTest, ReformattedVolumeMountsAtOnce) {
       get_error_code(cluster.run_tool(write_initial_view(disk, superblock, {1, 0}, {.lease = 1h}))),
       EINVAL);
   ASSERT_OK(cluster.run_tool(write_initial_view(disk, superblock, {1, 0})));
+  // The identifier of a new volume invalidates the heartbeats.
+  cluster.get_disk().write_image(superblock.get_heartbeat_offset(0), Bytes(superblock.sector_size));
   EXPECT_TRUE(cluster.read_view().registered_nodes.empty());
   cluster.clear_history();
   cluster.start_node(1);

@@ -65,6 +65,22 @@ TEST_F(QuarantineTransitionTest, FailuresWithinTheirBudgetsLeaveSpareSpace) {
   }
 }
 
+TEST_F(QuarantineTransitionTest, SectorOfALargeRedirectionMovesAlone) {
+  const DiskRange records{superblock_.get_group_offset(1), kMaxRedirectionSize};
+  start_redirections(view_, superblock_, {&records, 1});
+  finish_moves(view_, {});
+  const uint64_t location = view_.quarantine.redirections.at(0).location;
+  const DiskRange sector{records.offset + kBlockSize, 512};
+  start_redirections(view_, superblock_, {&sector, 1});
+  finish_moves(view_, {});
+  EXPECT_THAT(list_locations(view_.quarantine.redirections, records),
+              testing::ElementsAre(
+                  DiskRange{location, kBlockSize}, DiskRange{location + records.size, 512},
+                  DiskRange{location + kBlockSize + 512, records.size - kBlockSize - 512}));
+  EXPECT_THAT(view_.quarantine.withheld_ranges,
+              testing::ElementsAre(WithheldRange{{location + kBlockSize, 512}}));
+}
+
 TEST_F(QuarantineTransitionTest, AnyNumberOfDistantRangesFitsTheViewRecord) {
   const std::vector<DiskRange> ranges = make_ranges(50'000, kGiB);
   withhold_ranges(view_, ranges);

@@ -412,17 +412,33 @@ class ClusterSimulation {
     if (!is_recovered) {
       return make_error(ETIMEDOUT, "the cluster did not recover");
     }
-    return check_quarantine(*cluster_.get_node(0).get_status().view, cluster_.get_superblock());
+    TRY(check_quarantine(*cluster_.get_node(0).get_status().view, cluster_.get_superblock()));
+    Result<> result;
+    // The quarantine of a repeated write follows its completion.
+    cluster_.wait_until([&] { return (result = check_late_write_protection()).has_value(); },
+                        kMaxStall);
+    return result;
   }
 
-  // Some 20 failures use up the spare space of a small converted volume whose slots are all in use.
-  // That is the known issue kills_exhaust_small_converted_volume, and this is its remedy.
+  Result<> check_late_write_protection() {
+    const std::shared_ptr<const View> view = cluster_.get_node(0).get_status().view;
+    if (!view) {
+      return make_error(EIO, "node 0 has no view");
+    }
+    return check_held_writes(cluster_.get_disk().list_held_ranges(), *view,
+                             cluster_.get_superblock());
+  }
+
+  // With large sectors, a few loaded nodes that fail leave a small converted volume only its
+  // reserve of spare space, so that no node can join. That is a known issue, and this is its
+  // remedy.
   Result<> end_exhausted_quarantine(const std::function<bool()>& has_recovered) {
     const auto find_witness = [this]() -> SimulatedNode* {
       for (size_t index = 0; index < nodes_.size(); ++index) {
         SimulatedNode& node = cluster_.get_node(index);
         const auto view = nodes_[index].is_serving() ? node.get_status().view : nullptr;
-        if (view && view->quarantine.is_exhausted) {
+        if (view && (view->quarantine.is_exhausted ||
+                     !has_spare_reserve(*view, cluster_.get_superblock()))) {
           return &node;
         }
       }

@@ -1,4 +1,7 @@
 // Writes that the disk executes after their node is fenced, or after their repetition.
+#include <gtest/gtest-spi.h>
+
+#include "format/heartbeat.h"
 #include "format/sector.h"
 #include "format/view_codec.h"
 #include "fsck/repair.h"
@@ -110,24 +113,43 @@ class LateWriteCluster {
     node.close_file(id);
   }
 
-  // Kills the writer until a replay lacks spare space.
-  void exhaust_spare_space() {
-    for (int round = 0; !get_quarantine().is_exhausted; ++round) {
-      ASSERT_LT(round, 100);
-      restart_node(kWriter);
-      for (int index = 0; index < 100; ++index) {
-        ASSERT_OK(get_node(kWriter).write_file(fmt::format("/{}", index), ""));
-        ASSERT_OK(get_node(kWriter).rename_file(fmt::format("/{}", index),
-                                                fmt::format("/renamed{}", index)));
-      }
-      get_node(kWriter).kill();
-      cluster.advance_clock(10s);
+  Result<> change_many_files() {
+    for (int index = 0; index < 100; ++index) {
+      TRY(get_node(kWriter).write_file(fmt::format("/{}", index), ""));
+      TRY(get_node(kWriter).rename_file(fmt::format("/{}", index),
+                                        fmt::format("/renamed{}", index)));
     }
+    return {};
+  }
+
+  // Has the writer repeat home writes until no spare space is left, and kills it. Kills alone would
+  // leave the reserve of the members.
+  void exhaust_spare_space() {
+    restart_node(kWriter);
+    for (int round = 0; !get_quarantine().is_exhausted; ++round) {
+      ASSERT_LT(round, 200);
+      held_indexes.clear();
+      hold_write(kWriter, PathFailure::kFailover, [this](uint64_t /*offset*/, ByteSpan data) {
+        return data.size() > superblock.sector_size &&
+               decode_metadata(data.first(superblock.sector_size), superblock.volume_id,
+                               peek_home_offset(data));
+      });
+      std::ignore = change_many_files();
+    }
+    get_node(kWriter).kill();
+    cluster.advance_clock(10s);
   }
 
   void restart_node(size_t index) {
     disk.set_disk_lost(false, get_node(index).get_host());
     ASSERT_OK(get_node(index).start());
+  }
+
+  Result<RepairReport> run_repair() {
+    SimulatedProcess& process = cluster.get_tool_process();
+    const std::unique_ptr<BlockDevice> device = disk.open_device(process, "repair");
+    return cluster.get_simulator().run_task(process,
+                                            repair_volume(process.get_environment(), *device));
   }
 
   // The late writes land when no node has anything cached.
@@ -205,6 +227,43 @@ TEST_P(LateWriteTest, HomeWriteOfAFencedNodeUndoesNoLaterChange) {
 TEST_P(LateWriteTest, HomeWriteFromBeforeAColdStartUndoesNoLaterChange) {
   lose_inode_write();
   cluster.kill_all_nodes();
+  restart_node(kBystander);
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, HomeWriteFromBeforeARepairUndoesNoLaterChange) {
+  lose_inode_write();
+  cluster.kill_all_nodes();
+  ASSERT_OK(run_repair());
+  restart_node(kBystander);
+  append_and_checkpoint(kBystander, "2");
+  expect_file_content("012");
+}
+
+TEST_P(LateWriteTest, DataFromBeforeARepairHitsNoOtherFile) {
+  hold_write(kWriter, PathFailure::kDiskLoss, is_marked_data);
+  get_node(kCoordinator).kill();
+  get_node(kBystander).kill();
+  ASSERT_OK(cluster.wait_until_stable());
+  EXPECT_FALSE(get_node(kWriter).write_data(file, 0, make_marked_data()));
+  kill_node_with_held_write();
+  ASSERT_OK(run_repair());
+  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+    restart_node(index);
+  }
+  write_filler_files({kCoordinator, kWriter, kBystander});
+  expect_file_content("0");
+}
+
+TEST_P(LateWriteTest, RepeatedWriteOfARepairUndoesNoLaterChange) {
+  ASSERT_OK(get_node(kWriter).append_data(file, "1"));
+  cluster.kill_all_nodes();
+  int write_count = 0;  // The first one is the copy.
+  disk.hold_write("repair", {PathFailure::kFailover, [&](uint64_t offset, ByteSpan data) {
+                               return select_inode()(offset, data) && ++write_count == 2;
+                             }});
+  ASSERT_OK(run_repair());
   restart_node(kBystander);
   append_and_checkpoint(kBystander, "2");
   expect_file_content("012");
@@ -292,6 +351,29 @@ TEST_P(LateWriteTest, CoordinatorRewritesAViewThatALateWriteHasReplaced) {
     EXPECT_EQ(decode_view_record_header(disk.read_image(offset, 512), superblock, offset)->epoch,
               get_node(kCoordinator).get_status().view->epoch);
   }
+}
+
+// An observer whose reads return the repeated heartbeat before and after misses the next one.
+TEST_P(LateWriteTest, HeartbeatAfterARepeatedOneRenewsNoLeaseUnlessItStays) {
+  SimulatedNode& node = get_node(kWriter);
+  const SlotIndex slot = node.get_status().id->slot;
+  const uint64_t heartbeat_offset = superblock.get_heartbeat_offset(slot);
+  const auto read_sequence = [&] {
+    const Bytes sector = disk.read_image(heartbeat_offset, superblock.sector_size);
+    return decode_heartbeat(sector, superblock, slot).value().sequence;
+  };
+  hold_write(kWriter, PathFailure::kFailover,
+             [=](uint64_t offset, ByteSpan /*data*/) { return offset == heartbeat_offset; });
+  wait_for_held_write();
+  const uint64_t repeated_sequence = read_sequence() + 1;
+  ASSERT_TRUE(
+      cluster.get_simulator().run_until([&] { return read_sequence() > repeated_sequence; }, 3s));
+  cluster.advance_clock(10ms);
+  ASSERT_EQ(disk.release_writes(), 1);
+  ASSERT_EQ(read_sequence(), repeated_sequence);
+  EXPECT_LE(node.get_status().remaining_lease, Timeouts().lease - Timeouts().heartbeat_interval);
+  EXPECT_FALSE(cluster.wait_until([&] { return node.get_status().rejoin_count > 0; }, 30s));
+  EXPECT_GT(node.get_status().remaining_lease, 2s);
 }
 
 TEST_P(LateWriteTest, RepeatedSuperblockUndoesNoLaterGrowth) {
@@ -394,16 +476,67 @@ TEST_F(QuarantineTest, EndsAfterOneHourOfWorkingDisk) {
   EXPECT_OK(cluster.run_fsck());
 }
 
+// Expected failure: a known issue.
+TEST_F(QuarantineTest, WriteThatIsOverAnHourLateUndoesNoLaterChange) {
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  cluster.advance_clock(kQuarantineDuration + 1min);
+  ASSERT_OK(cluster.stop_all_nodes());
+  ASSERT_GT(disk.release_writes(), 0);
+  restart_node(kBystander);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(kBystander).read_file("/file") == "012"), "012");
+}
+
+// Expected failure: a known issue.
+TEST_F(QuarantineTest, LateWritesToBothSuperblocksUndoNoLaterGrowth) {
+  SimulatedNode& node = get_node(kWriter);
+  const auto grow_volume = [&](uint64_t size) {
+    disk.grow_disk(size);
+    cluster.advance_clock(1s);
+    return node.run_task(node.get_daemon().grow_volume());
+  };
+  for (uint64_t size = 2 * kGiB;
+       const uint64_t copy_offset : {superblock.get_backup_offset().value(), uint64_t{0}}) {
+    hold_write(kWriter, PathFailure::kFailover,
+               [=](uint64_t offset, ByteSpan /*data*/) { return offset == copy_offset; });
+    ASSERT_OK(grow_volume(std::exchange(size, size + kGiB)));
+    wait_for_held_write();
+  }
+  ASSERT_OK(grow_volume(4 * kGiB));
+  const uint64_t block_count = node.get_space_usage().value().total_blocks;
+  ASSERT_OK(cluster.stop_all_nodes());
+  ASSERT_GE(disk.release_writes(), 2);
+  restart_node(kWriter);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.get_space_usage().value().total_blocks, block_count),
+                          "block_count");
+}
+
+TEST_F(QuarantineTest, LateWritesToBothViewsHideNoLaterView) {
+  for (const size_t copy_index : {0, 1}) {
+    const uint64_t copy_offset = superblock.get_view_offset(copy_index);
+    hold_write(kCoordinator, PathFailure::kFailover,
+               [=](uint64_t offset, ByteSpan /*data*/) { return offset == copy_offset; });
+    ASSERT_OK(get_node(kBystander).stop());
+    restart_node(kBystander);
+    wait_for_held_write();
+  }
+  lose_inode_write();
+  append_and_checkpoint(kBystander, "2");
+  ASSERT_OK(cluster.stop_all_nodes());
+  ASSERT_GE(disk.release_writes(), 3);
+  ASSERT_EQ(get_error_code(get_node(kBystander).start()), kErrorCorrupt);
+  ASSERT_OK(run_repair());
+  restart_node(kBystander);
+  EXPECT_EQ(get_node(kBystander).read_file("/file"), "012");
+}
+
 TEST_F(QuarantineTest, RepairFindsRedirectedSectorsWithAndWithoutAView) {
   lose_inode_write();
   append_and_checkpoint(kBystander, "2");
   ASSERT_OK(cluster.stop_all_nodes());
-  SimulatedProcess& process = cluster.get_tool_process();
   for (const size_t erased_size : {size_t{0}, 2 * kViewCopySize}) {
     disk.write_image(superblock.get_view_offset(0), Bytes(erased_size));
-    const std::unique_ptr<BlockDevice> device = disk.open_device(process);
-    const Result<RepairReport> report = cluster.get_simulator().run_task(
-        process, repair_volume(process.get_environment(), *device));
+    const Result<RepairReport> report = run_repair();
     ASSERT_OK(report);
     EXPECT_TRUE(report->before.is_clean()) << report->to_string();
   }
@@ -451,6 +584,25 @@ TEST_F(SmallVolumeTest, ReplayWithoutSpareSpaceWaitsAndEndsNoQuarantine) {
   ASSERT_OK(cluster.run_fsck());
   restart_node(kBystander);
   EXPECT_EQ(bystander.read_file("/file"), "012");
+}
+
+TEST_F(SmallVolumeTest, RepeatedKillsDelayTheFailedNodeInsteadOfTheMembers) {
+  SimulatedNode& writer = get_node(kWriter);
+  Result<> admission;
+  for (int round = 0; admission; ++round) {
+    ASSERT_LT(round, 100);
+    ASSERT_OK(change_many_files());
+    writer.kill();
+    ASSERT_OK(cluster.wait_until_stable());
+    admission = cluster.get_simulator().run_task(writer.get_process(), writer.run_start(), 5min);
+  }
+  EXPECT_THAT(admission.error().message, testing::HasSubstr("end-quarantine"));
+  ASSERT_OK(get_node(kCoordinator).write_file("/file", "new"));
+  get_node(kCoordinator).kill();
+  EXPECT_EQ(bystander.read_file("/file"), "new");
+  cluster.advance_clock(2 * kQuarantineDuration);
+  EXPECT_OK(writer.start());
+  EXPECT_OK(cluster.run_fsck());
 }
 
 TEST_F(SmallVolumeTest, OperatorEndsTheWaitForSpareSpace) {

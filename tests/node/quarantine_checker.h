@@ -1,12 +1,14 @@
-// Checks that no two uses of the spare space overlap.
+// Checks that no two uses of the spare space overlap, and that no late write can hit a live one.
 #pragma once
 
 #include "base/result.h"
 #include "format/spare_space.h"
+#include "tools/disk_server/image.h"
 
 namespace rollfs {
 
-// Neither end of a move may overlap that of another one, or the table of a slot that has been used.
+// Neither end of a move may overlap that of another one, the table of a slot that has been used,
+// or a withheld range.
 inline Result<> check_quarantine(const View& view, const Superblock& superblock) {
   std::vector<DiskRange> ranges;
   ranges.reserve(view.used_slot_count);
@@ -20,12 +22,37 @@ inline Result<> check_quarantine(const View& view, const Superblock& superblock)
       }
     }
   }
+  for (const DiskRange& range : ranges) {
+    if (!find_overlaps(view.quarantine.withheld_ranges, range).empty()) {
+      return make_error(kErrorCorrupt, "view {} uses withheld space at offset {}", view.epoch,
+                        range.offset);
+    }
+  }
   std::ranges::sort(ranges, {}, &DiskRange::offset);
   const auto overlap = std::ranges::adjacent_find(
       ranges, [](DiskRange left, DiskRange right) { return left.get_end() > right.offset; });
   if (overlap != ranges.end()) {
     return make_error(kErrorCorrupt, "view {} has two uses for the spare space at offset {}",
                       view.epoch, std::next(overlap)->offset);
+  }
+  return {};
+}
+
+// Each write that the disk still holds must be to withheld space or to the home of a redirection.
+// The superblocks, the views and the heartbeats have their own protection.
+inline Result<> check_held_writes(const std::vector<ImageRange>& writes, const View& view,
+                                  const Superblock& superblock) {
+  std::vector<DiskRange> unused_ranges{{0, superblock.get_slot_header_offset(0)},
+                                       {superblock.get_backup_offset().value_or(0), kBlockSize}};
+  std::ranges::copy(view.quarantine.withheld_ranges, std::back_inserter(unused_ranges));
+  std::ranges::copy_if(view.quarantine.redirections, std::back_inserter(unused_ranges),
+                       [](const Redirection& range) { return range.location != range.offset; });
+  unused_ranges = merge_ranges(std::move(unused_ranges));
+  for (const ImageRange& write : writes) {
+    if (!list_gaps(unused_ranges, {write.offset, write.size}).empty()) {
+      return make_error(kErrorCorrupt, "view {} exposes a late write of {} bytes at offset {}",
+                        view.epoch, write.size, write.offset);
+    }
   }
   return {};
 }

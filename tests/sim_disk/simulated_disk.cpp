@@ -99,6 +99,14 @@ void SimulatedDisk::hold_write(const std::string& label, WriteHold hold) {
 
 size_t SimulatedDisk::release_writes() { return state_->target->release_writes().value(); }
 
+std::vector<ImageRange> SimulatedDisk::list_held_ranges() const {
+  std::vector<ImageRange> ranges;
+  for (const DiskRequest& write : state_->target->list_held_writes()) {
+    ranges.push_back({write.header.argument, write.header.size});
+  }
+  return ranges;
+}
+
 SectorFaults& SimulatedDisk::get_sector_faults() { return state_->target->get_sector_faults(); }
 
 void SimulatedDisk::grow_disk(uint64_t size) { CHECK(state_->target->grow_image(size)); }

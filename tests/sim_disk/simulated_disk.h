@@ -45,6 +45,7 @@ class SimulatedDisk {
   void inject_power_loss();
   void hold_write(const std::string& label, WriteHold hold);
   size_t release_writes();
+  [[nodiscard]] std::vector<ImageRange> list_held_ranges() const;
   // Unreadable sectors and dropped writes. Their offsets do not follow redirections.
   [[nodiscard]] SectorFaults& get_sector_faults();
   void grow_disk(uint64_t size);

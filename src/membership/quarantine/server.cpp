@@ -17,7 +17,7 @@ QuarantineServer::QuarantineServer(MembershipContext& context, LocalMember& memb
       member_(member),
       edits_(edits),
       expired_ids_(expired_ids),
-      keeper_(context.loop, context.disk, context.superblock,
+      keeper_(context.loop, context.writable_disk, context.superblock,
               {.get_view = [this]() -> const View& { return *member_.get_view(); },
                .commit_change = std::bind_front(&QuarantineServer::commit_change, this),
                .wait_for_members = [this] { return wait_for_members(); },

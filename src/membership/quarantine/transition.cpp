@@ -77,7 +77,39 @@ std::vector<DiskRange> join_close_ranges(std::span<const DiskRange> ranges,
   return joined;
 }
 
+// Makes `offset` a boundary, if it is inside a redirection of over `min_size` that is not moving.
+void split_redirection(std::vector<Redirection>& redirections, uint64_t offset, uint64_t min_size) {
+  const auto head = std::ranges::upper_bound(redirections, offset, {}, &DiskRange::get_end);
+  if (head == redirections.end() || head->offset >= offset || head->size <= min_size ||
+      head->is_moving()) {
+    return;
+  }
+  Redirection tail = *head;
+  head->size = offset - head->offset;
+  tail.offset = offset;
+  tail.location += head->size;
+  tail.size -= head->size;
+  redirections.insert(std::next(head), tail);
+}
+
 }  // namespace
+
+ClassifiedRanges classify_ranges(std::span<const DiskRange> ranges, const Superblock& superblock) {
+  std::vector<DiskRange> withheld_ranges;
+  std::vector<DiskRange> redirected_ranges;
+  for (const DiskRange& range : ranges) {
+    const bool is_log =
+        range.size == superblock.log_size && range.offset < superblock.get_group_offset(0);
+    // The superblocks are read before the view that would redirect them.
+    const bool is_superblock = range.offset == 0 || range.offset == superblock.get_backup_offset();
+    if (is_log || superblock.is_valid_block_range(range.offset / kBlockSize, 1)) {
+      withheld_ranges.push_back(range);
+    } else if (superblock.has_format_2 && !is_superblock) {
+      redirected_ranges.push_back(range);
+    }
+  }
+  return {merge_ranges(std::move(withheld_ranges)), merge_ranges(std::move(redirected_ranges))};
+}
 
 void withhold_ranges(View& next, std::span<const DiskRange> ranges) {
   const size_t max_count = get_max_withheld_range_count(next);
@@ -100,7 +132,16 @@ std::vector<DiskRange> start_redirections(View& next, const Superblock& superblo
   SpareAllocator allocator(next, superblock);
   std::vector<Redirection> added;
   std::vector<DiskRange> remainder;
-  for (const DiskRange& range : join_close_ranges(ranges, superblock)) {
+  const std::vector<DiskRange> joined_ranges = join_close_ranges(ranges, superblock);
+  // Otherwise one sector would move a whole redirection again, far beyond the budget of its log.
+  const uint64_t min_split_size = 2 * get_max_redirected_gap_size(superblock);
+  for (const DiskRange& range : joined_ranges) {
+    if (redirections.size() < max_count / 2) {
+      split_redirection(redirections, range.offset, min_split_size);
+      split_redirection(redirections, range.get_end(), min_split_size);
+    }
+  }
+  for (const DiskRange& range : joined_ranges) {
     for (const Redirection& overlap : find_overlaps(redirections, range)) {
       Redirection& redirection = redirections[&overlap - redirections.data()];
       redirection.start_time = next.quarantine.time;

@@ -5,6 +5,15 @@
 
 namespace rollfs {
 
+// Each list is sorted and disjoint.
+struct ClassifiedRanges {
+  std::vector<DiskRange> withheld_ranges;
+  std::vector<DiskRange> redirected_ranges;
+};
+
+// Decides how to protect each of `ranges` from a late write. Omits those that cannot be protected.
+ClassifiedRanges classify_ranges(std::span<const DiskRange> ranges, const Superblock& superblock);
+
 // If the list becomes too long, it also withholds the smallest gaps between the ranges.
 void withhold_ranges(View& next, std::span<const DiskRange> ranges);
 // Starts to move the sorted, disjoint `ranges` to spare space. Returns the parts that do not fit.

@@ -231,6 +231,11 @@ Result<size_t> DiskTarget::release_writes() {
   return writes.size();
 }
 
+std::vector<DiskRequest> DiskTarget::list_held_writes() {
+  const std::scoped_lock lock(mutex_);
+  return held_writes_.get_writes();
+}
+
 Result<> DiskTarget::add_unreadable_sector(uint64_t offset) {
   TRY(validate_sector_offset(offset, get_description()));
   sector_faults_.add_unreadable_sector(offset);

@@ -84,6 +84,7 @@ class DiskTarget {
   Result<> inject_power_loss(Random& random);
   Result<> hold_write(const std::string& label, WriteHold hold);
   Result<size_t> release_writes();
+  std::vector<DiskRequest> list_held_writes();
   Result<> add_unreadable_sector(uint64_t offset);
   Result<> drop_writes(uint64_t offset, uint64_t write_count);
   [[nodiscard]] SectorFaults& get_sector_faults() { return sector_faults_; }

@@ -42,6 +42,7 @@ class HeldWrites {
     held_size_ += write.payload.size();
   }
 
+  [[nodiscard]] const std::vector<DiskRequest>& get_writes() const { return writes_; }
   // Also cancels the holds that have selected no write yet.
   std::vector<DiskRequest> take_writes() { return std::exchange(*this, {}).writes_; }
 

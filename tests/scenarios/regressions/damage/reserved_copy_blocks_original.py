@@ -9,13 +9,20 @@ from disk_image import crash_all_nodes_at_exit
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 
 
-def run_scenario() -> int:
+def run_scenario(is_copied_while_unmounted: bool = False) -> int:
     with Cluster(1, "64M") as original, Cluster(1, "64M") as restored:
         address = original.wait_until_healthy()[0]["address"]
-        with crash_all_nodes_at_exit(original):
-            run_rollfs("cluster", "down", restored.directory)
+        run_rollfs("cluster", "down", restored.directory)
         image = f"{restored.directory}/image"
-        shutil.copytree(f"{original.directory}/image", image, dirs_exist_ok=True)
+        if is_copied_while_unmounted:
+            original.control_node(0, "stop")
+            shutil.copytree(f"{original.directory}/image", image, dirs_exist_ok=True)
+            original.control_node(0, "start")
+            address = original.wait_until_healthy()[0]["address"]
+        with crash_all_nodes_at_exit(original):
+            pass
+        if not is_copied_while_unmounted:
+            shutil.copytree(f"{original.directory}/image", image, dirs_exist_ok=True)
         command = [BINARY, "disk", "serve", image, "--size", "64M", "--listen", "127.0.0.1:0"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
             try:

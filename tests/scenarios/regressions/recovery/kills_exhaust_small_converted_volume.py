@@ -1,7 +1,7 @@
 """On a converted volume of 1 GiB with all 8 slots in use, killed nodes can be mounted again.
 
 Seven of the nodes are killed and restarted, up to MAX_ROUND_COUNT times. Such a volume has 1 MiB of
-spare space, of which each failure takes about 40 KiB for an hour. --control unmounts them instead.
+spare space, of which each failure takes a part for an hour. --control unmounts them instead.
 """
 
 import sys
@@ -22,7 +22,7 @@ def restart_nodes(cluster: Cluster, action: str) -> bool:
         if not wait(starts, MAX_MOUNT_DURATION).not_done:
             return True
         status = cluster.get_status(0)
-        assert status and status["is_spare_space_exhausted"], f"a mount is slow: {status}"
+        assert status and status["redirection_count"] > 0, f"a mount is slow: {status}"
         run_rollfs("node", "end-quarantine", cluster.get_path(0))
     return False
 
