@@ -8,6 +8,6 @@
 
 **Fix.** It judges the snapshots only if it has scanned every group. The check after the repair does.
 
-**Cost.** Real damage to a snapshot shows only after the repair of such a group.
+**Cost.** Real damage to a snapshot shows only after the repair of such a group, so diffs from the snapshots before that repair compare all files.
 
 **Test.** `SnapshotFsckTest.DamagedBitmapDamagesNoSnapshot`.

@@ -10,9 +10,12 @@ was never checked. And a new last parent passed for proof of a name, although th
 **Fix.** A count decides only for an inode that has not changed since the scan. A second scan finds the hard links that changed during the count. Changed inodes are counted again, up to twice.
 After that, one stays unnamed only with proof of a name: its frozen last parent lists it, or it had a name and its link count has not fallen. Any other goes to `lost+found`.
 
-One case remains. A file that has a name and changes during all three counts does not get its lost link back, and the repair succeeds. Failing instead would let
+That left a file without its lost link if it changed during all three counts, as a log does. A file that has had too few names in every count is now counted up to 16 times, and then gets a name in `lost+found`.
+A healthy link that moves is missed by one count in three or fewer, so hardly by all.
+
+One case remains. If the file's other link keeps moving between directories, a count can double it. The lost link then stays lost, and the repair succeeds. Failing instead would let
 [one healthy link that keeps moving](online_repair_links_healthy_files.md) block every repair. An exact count would have to stop all renames while it lists all directories.
 
-**Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change (counted). Ordinary calls are unchanged.
+**Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change, or 15 if one has lost a link (counted). Ordinary calls are unchanged.
 
-**Test.** `tests/scenarios/regressions/damage/online_repair_leaves_file_nameless.py` and `ConcurrentRepairTest.NamesFilesWhoseOtherLinkMovesAndDisappears`.
+**Test.** `tests/scenarios/regressions/damage/online_repair_leaves_file_nameless.py` and `ConcurrentRepairTest.NamesFilesWhoseOtherLinkMovesAndDisappears` and `.RestoresTheLinkOfAFileThatKeepsChanging`.

@@ -44,6 +44,7 @@ struct FsckReport {
   uint64_t snapshot_count = 0;
   uint64_t retained_block_count = 0;        // The used ones that only snapshots have.
   std::set<std::string> damaged_snapshots;  // No longer a problem once a repair has run.
+  bool has_unchecked_snapshots = false;     // A damaged group has prevented their check.
 
   void add_problem(std::string problem);
   [[nodiscard]] bool is_clean() const { return problem_count == 0; }

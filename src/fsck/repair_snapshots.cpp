@@ -63,7 +63,7 @@ class DeadListWriter {
     }
     for (const SlotEntry& entry : std::vector(entries_)) {
       if (entry.kind == SlotEntryKind::kRetainedRecord && entry.epochs != EpochRange()) {
-        CO_TRY(co_await replace_bucket_with_copy(entry.number));
+        CO_TRY(co_await replace_bucket_with_copy(entry.number, entry.epochs.end));
       }
     }
     // The first node frees the entries of a list without a snapshot.
@@ -92,8 +92,9 @@ class DeadListWriter {
   }
 
  private:
-  // A later repair of the directory would salvage the names in a former bucket.
-  Task<Result<>> replace_bucket_with_copy(RecordNumber number) {
+  // A later repair of the directory would salvage the names in a former bucket. No snapshot from
+  // `end_epoch` on has it.
+  Task<Result<>> replace_bucket_with_copy(RecordNumber number, Epoch end_epoch) {
     Metadata content = CO_TRY(co_await context_.reader.read_record(number));
     const Result<BucketRecord> bucket = decode_bucket(content, context_.superblock);
     if (!bucket || (bucket->block == 0 && bucket->inline_entries.empty())) {
@@ -103,7 +104,7 @@ class DeadListWriter {
     if (!copy) {
       co_return {};
     }
-    const EpochRange epochs{bucket->history.epoch, context_.snapshots.current_epoch};
+    const EpochRange epochs{bucket->history.epoch, end_epoch};
     entries_.push_back({SlotEntryKind::kPruneRequest, number, 0, epochs});
     units_.emplace_back(UnitKind::kRecord, copy->first);
     content = make_record_copy(number, std::move(content));
@@ -186,7 +187,8 @@ Task<Result<>> salvage_snapshot_table(RepairContext& context) {
     context.snapshots = context.complete_snapshots = {epoch};
     context.new_snapshot_table = encode_snapshot_table({.current_epoch = epoch});
   }
-  context.first_complete_epoch = context.result.before.damaged_snapshots.empty()
+  const FsckReport& before = context.result.before;
+  context.first_complete_epoch = before.damaged_snapshots.empty() && !before.has_unchecked_snapshots
                                      ? index.first_complete_epoch
                                      : context.snapshots.current_epoch;
   co_return {};

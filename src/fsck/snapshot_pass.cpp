@@ -22,6 +22,7 @@ class RetentionCheck {
     claim_units(contents);
     // The live records of a group that was not scanned would pass for lost or unretained ones.
     if (!std::ranges::all_of(context_.groups, &GroupState::is_scanned)) {
+      context_.report.has_unchecked_snapshots = true;
       co_return {};
     }
     check_copies(contents);

@@ -169,6 +169,22 @@ TEST_P(ConcurrentRepairTest, NamesFilesWhoseOtherLinkMovesAndDisappears) {
   expects_clean_volume_ = false;
 }
 
+TEST_P(ConcurrentRepairTest, RestoresTheLinkOfAFileThatKeepsChanging) {
+  start_cluster({.seed = GetParam()});
+  const InodeId archive = create_linked_files();
+  const InodeId file = require_value(get_node(0).open_file(link_paths_.front()));
+  flip_bit(get_bucket_offset(archive) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  const std::string path = fmt::format("/lost+found/#{}", file.number);
+  for (int step = 0; step % 100 != 0 || !get_node(1).get_attributes(path); ++step) {
+    ASSERT_LT(step, 20'000);
+    ASSERT_OK(get_node(0).write_data(file, 0, "data"));
+  }
+  wait_for_scrub(2);
+  EXPECT_EQ(list_names("/lost+found").size(), kLinkedFileCount);
+  expects_clean_volume_ = false;
+}
+
 TEST_P(ConcurrentRepairTest, LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves) {
   start_cluster({.seed = GetParam()});
   const InodeId archive = create_linked_files();

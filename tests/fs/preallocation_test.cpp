@@ -28,7 +28,9 @@ TEST_P(PreallocationTest, ReservationSurvivesACrashAndServesAnotherNode) {
     open_files(index);
   }
   EXPECT_EQ(get_allocated_size(1), 8 * kMiB);
-  EXPECT_EQ(get_free_space(1).block_count, empty_space_.block_count - (8 * kMiB / kBlockSize));
+  constexpr uint64_t kLeafCount = 3;  // For the checksums.
+  EXPECT_EQ(get_free_space(1).block_count,
+            empty_space_.block_count - (8 * kMiB / kBlockSize) - kLeafCount);
 
   fill_volume(1);
   ASSERT_OK(write_range(2, 0, 8 * kMiB));
@@ -113,6 +115,30 @@ TEST_P(PreallocationTest, WriteToAZeroedRangeWaitsForTheZeroing) {
 }
 
 // With an extent per block, the nodes of a large file would exceed the reserve of the groups.
+TEST_P(PreallocationTest, WritesOnAFullVolumeGetChecksumsWithoutTheReserve) {
+  constexpr uint64_t kSize = 13 * kMiB;
+  create_file();
+  ASSERT_OK(preallocate(0, 5 * kMiB));
+  ASSERT_OK(preallocate(0, kSize));
+  fill_volume(1);
+  ASSERT_OK(cluster_->stop_all_nodes());
+  const uint64_t used_count = require_value(cluster_->check_volume()).used_block_count;
+  ASSERT_OK(cluster_->start_all_nodes());
+  open_files(2);
+  Random& random = cluster_->get_simulator().get_random();
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_OK(
+        write_range(2, random.generate_below(kSize - 99'000), 1 + random.generate_below(99'000)));
+  }
+  ASSERT_OK(write_range(2, 0, kSize));
+  for (const Extent& extent : read_file_extents(file_)) {
+    EXPECT_EQ(extent.checksums.size(), extent.length) << "key " << extent.key;
+  }
+  EXPECT_TRUE(matches_model(2));
+  ASSERT_OK(cluster_->stop_all_nodes());
+  EXPECT_LE(require_value(cluster_->check_volume()).used_block_count, used_count);
+}
+
 TEST_P(PreallocationTest, ScatteredWritesOnAFullVolumeAddFewExtents) {
   create_file();
   ASSERT_OK(preallocate(0, 16 * kMiB));

@@ -13,6 +13,8 @@ namespace {
 
 // A file that keeps changing never gets an exact count of its names.
 constexpr int kMaxRecountCount = 2;
+// One count can miss a name that moves. A file that lacks one in this many more has lost it.
+constexpr int kMaxIncompleteRecountCount = 15;
 
 class DirectoryRebuilder {
  public:
@@ -362,25 +364,37 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   const bool is_never_cancelled = false;
   CO_TRY(co_await counter->count_names(is_never_cancelled));
   std::set<InodeId> candidates = counter->list_candidates();
+  std::set<InodeId> incomplete_files = candidates;  // Each count has had too few of their names.
   std::set<InodeId> repaired_directories;
   for (int recount_count = 0;; ++recount_count) {
-    const bool is_last_count = recount_count == kMaxRecountCount;
+    const bool is_last_count = recount_count >= kMaxRecountCount;
+    std::erase_if(incomplete_files, [&](InodeId file) {
+      return counter->get_name_count(file) >= counter->get_link_count(file);
+    });
+    if (recount_count == kMaxIncompleteRecountCount) {
+      for (const InodeId file : std::exchange(incomplete_files, {})) {
+        counter->add_suspect(file);
+      }
+    }
     repaired_directories = CO_TRY(co_await list_repaired_directories(monitor, *counter));
     candidates = CO_TRY(co_await recover_names(services, *counter, std::move(candidates),
                                                repaired_directories, is_last_count));
     std::erase_if(unconfirmed, [&](InodeId file) {
       return counter->get_name_count(file) <= counter->get_link_count(file);
     });
-    if (is_last_count || (candidates.empty() && unconfirmed.empty())) {
+    if (is_last_count) {
+      std::erase_if(candidates, [&](InodeId file) { return !incomplete_files.contains(file); });
+      for (const InodeId file : std::exchange(unconfirmed, {})) {
+        CO_TRY(co_await add_missing_links(services, *counter, file));
+      }
+    }
+    if (candidates.empty() && unconfirmed.empty()) {
       break;
     }
     count_probe("fs.names_recounted");
     counter.emplace(services);
     CO_TRY(co_await counter->scan_records(is_cancelled));
     CO_TRY(co_await counter->count_names(is_cancelled));
-  }
-  for (const InodeId file : unconfirmed) {
-    CO_TRY(co_await add_missing_links(services, *counter, file));
   }
   CO_TRY(co_await services.volume.log.commit());
   co_return co_await monitor.end_repairs(std::move(repaired_directories));

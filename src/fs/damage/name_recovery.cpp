@@ -198,6 +198,9 @@ class NameRecovery {
     } else if (is_in_last_parent || ((name_count > 0 || has_moved) &&
                                      fields.link_count >= counter_.get_link_count(id))) {
       // A file that had a name still has one unless its link count has fallen.
+      if (name_count < fields.link_count) {
+        undecided_inodes_.insert(id);
+      }
       co_return std::nullopt;
     }
     co_return UnnamedInode{id, parent, /*is_certain=*/false};

@@ -11,7 +11,8 @@ namespace rollfs {
 // of the damaged directories of `counter` to their repair. May be repeated after an interruption.
 //
 // Returns the candidates that need another count, since they have changed during this one. With
-// `is_last_count` it returns none, and names each of those unless that provably has a name.
+// `is_last_count` it names each of those unless that provably has a name, and returns only the
+// others with too few names.
 Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
                                               const NameCounter& counter,
                                               std::set<InodeId> candidates,

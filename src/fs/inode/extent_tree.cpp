@@ -74,6 +74,41 @@ bool fits_with_spare_entry(const ExtentNode& node, size_t capacity) {
          std::ranges::adjacent_find(extents, is_split) != extents.end();
 }
 
+// Returns the encoded size of the blocks before `end_key` once all are written with checksums. Each
+// unwritten chunk takes up to two extents on the way.
+size_t get_written_size(const std::vector<Extent>& extents,
+                        uint64_t end_key = ExtentTree::kEndKey) {
+  constexpr uint64_t kChunkLength = ExtentTree::kChunkBlockCount;
+  size_t size = 0;
+  for (size_t index = 0; index < extents.size() && extents[index].key < end_key; ++index) {
+    const Extent& extent = extents[index];
+    if (!extent.is_unwritten) {
+      size += get_encoded_size({&extent, 1});
+      continue;
+    }
+    const uint64_t end = std::min(extent.get_end(), end_key);
+    const uint64_t chunk_count =
+        divide_rounding_up(end, kChunkLength) - (extent.key / kChunkLength);
+    const bool has_written_prefix = extent.key % kChunkLength != 0 && index > 0 &&
+                                    !extents[index - 1].checksums.empty() &&
+                                    extents[index - 1].is_adjacent_to(extent);
+    size += ((end - extent.key) * sizeof(Checksum)) +
+            (((2 * chunk_count) - (has_written_prefix ? 1 : 0)) * kEncodedExtentSize);
+  }
+  return size;
+}
+
+// What a leaf keeps free besides: its spare entry, and the two extents of an overwrite in progress.
+constexpr size_t kChecksumMargin = 3 * kEncodedExtentSize;
+
+// Data without checksums shows that a leaf has already given up that space, to spare the reserve.
+bool awaits_checksums(const ExtentNode& node) {
+  return std::ranges::any_of(node.extents, &Extent::is_unwritten) &&
+         std::ranges::none_of(node.extents, [](const Extent& extent) {
+           return !extent.is_unwritten && extent.checksums.empty();
+         });
+}
+
 template <typename T>
 std::vector<T> take_tail(std::vector<T>& elements, size_t first_index) {
   const auto first = elements.begin() + static_cast<ptrdiff_t>(first_index);
@@ -274,15 +309,81 @@ Extents ExtentTree::find(uint64_t begin, uint64_t end) const {
   return found;
 }
 
-bool ExtentTree::has_leaf_capacity(uint64_t key, size_t count) const {
+const ExtentTree::Node& ExtentTree::get_leaf(uint64_t key) const {
   const Node* node = &root_;
   while (node->content.level > 0) {
     node = node->children[find_index(node->content, key)].get();
     CHECK(node != nullptr);
   }
-  return get_encoded_size(node->content.extents) + kEncodedExtentSize +
+  return *node;
+}
+
+bool ExtentTree::has_leaf_capacity(uint64_t key, size_t count) const {
+  const Node& leaf = get_leaf(key);
+  return get_encoded_size(leaf.content.extents) + kEncodedExtentSize +
              (count * get_min_extent_size(volume_.superblock)) <=
-         get_capacity(*node);
+         get_capacity(leaf);
+}
+
+size_t ExtentTree::get_checksum_capacity(const Node& leaf) const {
+  return (&leaf == &root_ ? get_inode_root_size(volume_.superblock) - kEncodedNodeHeaderSize
+                          : get_max_node_size()) -
+         kChecksumMargin;
+}
+
+bool ExtentTree::has_checksum_capacity(uint64_t begin, uint64_t end) const {
+  return volume_.has_format_2() && std::ranges::all_of(find(begin, end), [&](const Extent& extent) {
+           const Node& leaf = get_leaf(extent.key);
+           return get_written_size(leaf.content.extents) <= get_checksum_capacity(leaf);
+         });
+}
+
+void ExtentTree::reserve_checksum_capacity(uint64_t begin, uint64_t end) {
+  // `key` is the start of the next chunk, or `end` for the extents behind the range.
+  for (uint64_t key = begin;;) {
+    const uint64_t next_key =
+        key < end ? std::min(round_up(key + 1, kChunkBlockCount), end) : kEndKey;
+    const Node& leaf = get_leaf(std::min(key, end - 1));
+    if (get_written_size(leaf.content.extents, next_key) > get_checksum_capacity(leaf)) {
+      if (&leaf == &root_) {
+        add_root_level();
+        continue;
+      }
+      if (leaf.content.extents.front().key < key && key < leaf.content.extents.back().get_end()) {
+        split_leaf_in(root_, key);
+        normalize_root();
+      }
+    }
+    if (std::exchange(key, next_key) == end) {
+      return;
+    }
+  }
+}
+
+// `key` lies within its leaf, and not within a written extent.
+void ExtentTree::split_leaf_in(Node& parent, uint64_t key) {
+  const size_t index = find_index(parent.content, key);
+  Node& child = *parent.children[index];
+  mark_changed(child);
+  if (child.content.level > 0) {
+    split_leaf_in(child, key);
+  } else {
+    ExtentNode tail = child.content;
+    Extents removed;
+    replace_in_leaf(tail, 0, key, {}, removed);
+    replace_in_leaf(child.content, key, kEndKey, {}, removed);
+    insert_sibling(parent, index, std::make_unique<Node>(*this, std::move(tail)));
+    normalize_child(parent, index + 1);
+  }
+  normalize_child(parent, index);
+}
+
+void ExtentTree::insert_sibling(Node& parent, size_t index, std::unique_ptr<Node> sibling) {
+  const auto offset = static_cast<ptrdiff_t>(index) + 1;
+  mark_changed(*sibling);
+  ++added_node_count_;
+  parent.content.extents.emplace(parent.content.extents.begin() + offset);
+  parent.children.insert(parent.children.begin() + offset, std::move(sibling));
 }
 
 size_t ExtentTree::get_capacity(const Node& node) const {
@@ -436,6 +537,16 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
       get_max_node_size() + (joined_count * kEncodedExtentSize)) {
     return;
   }
+  // Leaves keep their capacity for checksums.
+  const size_t size = get_written_size(extents);
+  const size_t next_size = get_written_size(next.content.extents);
+  if (const size_t capacity = get_checksum_capacity(node);
+      volume_.has_format_2() &&
+      (awaits_checksums(node.content) || awaits_checksums(next.content)) &&
+      std::max(size, next_size) <= capacity &&
+      size + next_size > capacity + (joined_count * kEncodedExtentSize)) {
+    return;
+  }
   mark_changed(node);
   mark_changed(next);
   if (joined_count == 1) {
@@ -479,10 +590,7 @@ void ExtentTree::normalize_child(Node& parent, size_t index, bool is_append) {
   if (child.content.level > 0) {
     sibling->children = take_tail(child.children, extents.size());
   }
-  mark_changed(*sibling);
-  ++added_node_count_;
-  parent.content.extents.emplace(parent.content.extents.begin() + offset + 1);
-  parent.children.insert(parent.children.begin() + offset + 1, std::move(sibling));
+  insert_sibling(parent, index, std::move(sibling));
   normalize_child(parent, index + 1, is_append);
   normalize_child(parent, index);
 }
@@ -491,18 +599,28 @@ bool ExtentTree::fits_in_root(const ExtentNode& node) const {
   return fits_in_node(node, get_max_root_size(node, kind_, volume_.superblock));
 }
 
+void ExtentTree::add_root_level() {
+  auto child = std::make_unique<Node>(*this, std::move(root_.content));
+  child->children = std::exchange(root_.children, {});
+  root_.content = {static_cast<uint16_t>(child->content.level + 1), {Extent{}}};
+  mark_changed(*child);
+  ++added_node_count_;
+  root_.children.push_back(std::move(child));
+  normalize_child(root_, 0);
+}
+
 void ExtentTree::normalize_root() {
   if (!fits_in_root(root_.content)) {
-    auto child = std::make_unique<Node>(*this, std::move(root_.content));
-    child->children = std::exchange(root_.children, {});
-    root_.content = {static_cast<uint16_t>(child->content.level + 1), {Extent{}}};
-    mark_changed(*child);
-    ++added_node_count_;
-    root_.children.push_back(std::move(child));
-    normalize_child(root_, 0);
+    add_root_level();
   }
+  const auto holds_checksum_capacity = [this](const Node& child) {
+    const size_t size = get_written_size(child.content.extents);
+    return volume_.has_format_2() && awaits_checksums(child.content) &&
+           size > get_checksum_capacity(root_) && size <= get_checksum_capacity(child);
+  };
   while (root_.children.size() == 1 && root_.children.front() &&
-         fits_in_root(root_.children.front()->content)) {
+         fits_in_root(root_.children.front()->content) &&
+         !holds_checksum_capacity(*root_.children.front())) {
     const std::unique_ptr<Node> child = std::move(root_.children.front());
     mark_changed(*child);
     root_.content = std::move(child->content);

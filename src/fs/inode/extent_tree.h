@@ -22,6 +22,10 @@ class ExtentTree {
   // Each block can become an extent, of which a leaf has at least 84 after a split.
   static constexpr uint64_t kMinBlocksPerNode = 64;
 
+  // On a full volume, the written blocks of each aligned chunk of a preallocated range are a
+  // prefix.
+  static constexpr uint64_t kChunkBlockCount = kMiB / kBlockSize;
+
   // Returns an upper bound of the nodes that writing `block_count` scattered blocks adds to a file
   // with `mapped_count` blocks. Each can become an extent, and split a leaf and its parent.
   static uint64_t count_max_added_nodes(uint64_t block_count, uint64_t mapped_count) {
@@ -59,6 +63,13 @@ class ExtentTree {
   // ones. Requires a reservation from SpaceManager::reserve(), and a preceding modify_fields() of
   // the owner.
   Extents replace(uint64_t begin, uint64_t end, const Extents& inserted);
+
+  // True if the loaded leaves of the range need no further node when their unwritten blocks are
+  // written with checksums, each chunk from its start.
+  [[nodiscard]] bool has_checksum_capacity(uint64_t begin, uint64_t end) const;
+  // Splits the leaves of a range that replace() has just made unwritten, until they have that
+  // capacity. Adds two nodes, and one for every three chunks. Has the requirements of replace().
+  void reserve_checksum_capacity(uint64_t begin, uint64_t end);
 
   // Joins the loaded nodes of a file's range with their loaded neighbors, where both fit into one.
   // Has the requirements of replace().
@@ -120,7 +131,14 @@ class ExtentTree {
   [[nodiscard]] size_t get_capacity(const Node& node) const;
   [[nodiscard]] bool fits_in_node(const ExtentNode& node, size_t capacity) const;
   [[nodiscard]] bool fits_in_root(const ExtentNode& node) const;
+  // Requires normalize_child() for both nodes afterward.
+  void insert_sibling(Node& parent, size_t index, std::unique_ptr<Node> sibling);
+  void add_root_level();
   void normalize_root();
+  void split_leaf_in(Node& parent, uint64_t key);
+  [[nodiscard]] const Node& get_leaf(uint64_t key) const;
+  // The limit of get_written_size().
+  [[nodiscard]] size_t get_checksum_capacity(const Node& leaf) const;
   void serialize_children(Node& node);
 
   Volume& volume_;

@@ -9,8 +9,7 @@
 namespace rollfs {
 namespace {
 
-// On a full volume, the written blocks of each aligned chunk of a preallocated range are a prefix.
-constexpr uint64_t kChunkBlockCount = kMiB / kBlockSize;
+constexpr uint64_t kChunkBlockCount = ExtentTree::kChunkBlockCount;
 constexpr size_t kMinBulkWriteSize = 64 * kKiB;
 
 Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
@@ -237,9 +236,13 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
       std::min(layout.written_count, count_reserved_copies(inode, first_block, end_block));
   Result<Reservation> result = make_error(ENOSPC);
   if (overwrite == nullptr || growth_count > 0 || !space_.is_probably_full()) {
-    result = co_await space_.reserve(growth_count + layout.written_count - reserved_copy_count +
-                                         (options.replaces_unwritten ? layout.unwritten_count : 0),
-                                     priority);
+    // Without one free block, scattered writes in place would use up the room for checksums.
+    const uint64_t unwritten_count =
+        options.replaces_unwritten
+            ? layout.unwritten_count
+            : std::min<uint64_t>(layout.unwritten_count, overwrite != nullptr ? 1 : 0);
+    result = co_await space_.reserve(
+        growth_count + layout.written_count - reserved_copy_count + unwritten_count, priority);
   }
   if (has_ample_space && !result && space_.is_probably_full()) {
     quota = {};
@@ -290,8 +293,8 @@ Task<Result<>> FileData::put_blocks(Inode& inode, uint64_t first_block, Buffer d
 //
 // A write to unwritten blocks must split their extent. It also writes zeros from the start of its
 // chunk, which leaves two extents per chunk, and their nodes within the reserve of the groups.
-// Checksums take nodes too, so blocks without one get none, except unwritten ones while the reserve
-// is not low.
+// Checksums take nodes too, so blocks without one get none, except unwritten ones whose leaf has
+// the capacity, or while the reserve is not low.
 Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
                                                                   uint64_t first_block,
                                                                   Buffer data) {
@@ -302,7 +305,8 @@ Task<Result<InPlaceOverwrite>> FileData::overwrite_on_full_volume(Inode& inode,
   const uint64_t chunk_begin = first_block / kChunkBlockCount * kChunkBlockCount;
   CO_TRY(co_await load_for_write(inode, chunk_begin, end_block));
   bool is_reserve_low = false;
-  if (inspect_blocks(inode.extents, first_block, end_block).unwritten_count > 0) {
+  if (inspect_blocks(inode.extents, first_block, end_block).unwritten_count > 0 &&
+      !inode.extents.has_checksum_capacity(chunk_begin, end_block)) {
     is_reserve_low = CO_TRY(co_await space_.is_reserve_low());
     if (is_reserve_low) {
       CO_TRY(co_await fill_unwritten_extents(inode, first_block, end_block));

@@ -197,7 +197,7 @@ class FileData : private LockHooks {
   Task<Result<LockedInode>> lock_for_range_change(InodeId id, const RangeChange& change);
   Task<Result<>> preallocate(Inode& inode, const RangeChange& change, Preallocation& preallocation);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
-                                    QuotaReservation& quota);
+                                    QuotaReservation& quota, bool includes_nodes = false);
   Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end,
                                             bool keeps_blocks);
   Task<Result<InPlaceOverwrite>> stage_zeroed_blocks(Inode& inode,

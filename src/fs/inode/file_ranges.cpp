@@ -14,6 +14,10 @@ namespace {
 // What one step of a preallocation allocates at most, which bounds its transaction.
 constexpr uint64_t kMaxAllocationBlockCount = kGiB / kBlockSize;
 constexpr size_t kMaxAllocationExtentCount = 64;
+// Up to this size, a preallocation includes the extent nodes for the checksums of its blocks. A
+// step then adds fewer nodes than its reservation covers.
+constexpr uint64_t kMaxChecksumRangeBlockCount = 4 * kGiB / kBlockSize;
+constexpr uint64_t kMaxChecksumStepBlockCount = 24 * ExtentTree::kChunkBlockCount;
 // A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
 constexpr size_t kMaxSplitExtentCount = 4;
 constexpr uint64_t kMaxOverwrittenBlockCount = Filesystem::kMaxTransferSize / kBlockSize;
@@ -188,10 +192,19 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change,
   }
   CO_TRY(co_await volume_.enable_unwritten_extents());
   const TimePoint deadline = volume_.get_loop().get_time() + preallocation.max_hold_time;
+  // The nodes must not take the space that check_free_space() has granted.
+  const bool includes_nodes =
+      volume_.has_format_2() && end - begin <= kMaxChecksumRangeBlockCount &&
+      layout.hole_count > 0 &&
+      CO_TRY(co_await space_.get_usage()).free_blocks >=
+          block_count + (2 * layout.holes.size()) + (block_count / ExtentTree::kChunkBlockCount);
   for (BlockInterval hole : layout.holes) {
     while (hole.begin < hole.end) {
-      const uint64_t count = std::min(hole.end - hole.begin, kMaxAllocationBlockCount);
-      CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.begin + count, quota));
+      const uint64_t count =
+          std::min(hole.end - hole.begin,
+                   includes_nodes ? kMaxChecksumStepBlockCount : kMaxAllocationBlockCount);
+      CO_TRY(co_await allocate_unwritten(inode, hole.begin, hole.begin + count, quota,
+                                         includes_nodes));
       hole.begin += count;
       *preallocation.hole_count -= count;
       if (volume_.get_loop().get_time() >= deadline) {
@@ -204,7 +217,7 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change,
 
 // No block of [begin, end) has an extent.
 Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
-                                            QuotaReservation& quota) {
+                                            QuotaReservation& quota, bool includes_nodes) {
   CO_TRY(co_await inode.extents.load(begin - std::min<uint64_t>(begin, 1), end));
   UnwrittenBlocks unwritten = space_.make_unwritten_blocks();
   while (begin < end) {
@@ -222,6 +235,9 @@ Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64
       begin += range.count;
     }
     replace_extents(inode, extents.front().key, begin, extents);
+    if (includes_nodes) {
+      inode.extents.reserve_checksum_capacity(extents.front().key, begin);
+    }
     quota.release_part(make_block_charge(inode, begin - extents.front().key).amount);
   }
   co_return {};

@@ -10,7 +10,16 @@ import os
 import sys
 
 from disk_image import BLOCK_SIZE, CHUNK_SIZE, access_image, flip_bit
-from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from fault_cluster import (
+    BINARY,
+    KIB,
+    MIB,
+    Cluster,
+    exit_with_verdict,
+    read_file,
+    run_rollfs,
+    write_file,
+)
 
 IS_CONVERTED, TAG, DAMAGED_COUNT = "--converted" in sys.argv, b"damage me", 20
 VOLUME_SIZE, FILE_SIZE, FILE_COUNT = 384 * MIB, 384 * KIB, 700
@@ -24,16 +33,22 @@ def damage_tagged_blocks(cluster: Cluster) -> None:
                 flip_bit(cluster, start + position + 100)
 
 
-def main() -> int:
+def main(old_binary: str | None = None) -> int:
     arguments = ["--disk-latency", "0us", "--format", 1 if IS_CONVERTED else 2]
     with Cluster(1, str(VOLUME_SIZE), arguments) as cluster:
         paths = [cluster.get_path(0, f"frame{index}") for index in range(FILE_COUNT)]
+        if old_binary:
+            cluster.control_node(0, "stop")
+            cluster.control_node(0, "start", "--binary", old_binary)
         for path in paths:
             with open(path, "wb", 0) as file:
                 if IS_CONVERTED:
                     file.write(b"o" * FILE_SIZE)
                 else:
                     os.posix_fallocate(file.fileno(), 0, FILE_SIZE)
+        if old_binary:
+            cluster.control_node(0, "stop")
+            cluster.control_node(0, "start", "--binary", BINARY)
         if IS_CONVERTED:
             run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
         with open(cluster.get_path(0, "filler"), "wb", 0) as filler:
