@@ -104,6 +104,7 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   session_options.mount_flags = options.mount_flags;
   session_options.request_timeout = get_request_timeout(options);
   session_options.supervisor_id = context.supervisor_id;
+  session_options.lock_marker_directory = "/run/rollfs-locks";
   session_options.isolates_workers = true;
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
                                              context.shared_state, session_options));

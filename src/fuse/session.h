@@ -38,6 +38,7 @@ struct SessionOptions {
   uint64_t mount_flags = MS_NOATIME;
   // Through which the session looks up the directories that other nodes rename.
   std::filesystem::path mountpoint;
+  std::filesystem::path lock_marker_directory;  // See LockMarkers.
   // Runs the worker process, unless `device_number` is 0.
   std::filesystem::path worker_executable = "/proc/self/exe";
 };

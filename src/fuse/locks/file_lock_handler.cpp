@@ -115,11 +115,14 @@ void FileLockHandler::recover_state() {
 void FileLockHandler::publish_owner(OwnerKey key, uint64_t file_handle) {
   confirmed_owners_.insert(key);
   lost_locks_.start_monitoring();
+  lost_locks_.set_locked(key.inode, true);
   table_.get_record().set_entry(get_entry_kind(key.kind), key.inode, key.owner, file_handle);
 }
 
 void FileLockHandler::withdraw_owner(OwnerKey key) {
   confirmed_owners_.erase(key);
+  const auto other = confirmed_owners_.lower_bound({.inode = key.inode});
+  lost_locks_.set_locked(key.inode, other != confirmed_owners_.end() && other->inode == key.inode);
   table_.get_record().erase_entry(get_entry_kind(key.kind), key.inode, key.owner);
 }
 

@@ -9,6 +9,7 @@
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_scan.h"
 #include "fuse/caller/process_status.h"
+#include "node/mount_table.h"
 #include "runtime/combinators.h"
 #include "runtime/worker_call.h"
 
@@ -39,6 +40,14 @@ bool is_kernel_thread(ProcessIds ids) {
   return ids.parent_id == kThreadCreatorId && sees_all_processes();
 }
 
+// Another filesystem can have reused the device number of a mount that nobody uses.
+bool uses_ended_mount(pid_t process_id, const LockMarkers::FilesByDevice& files) {
+  return std::ranges::any_of(files, [&](const auto& entry) {
+    return has_open_description(process_id, entry.first, entry.second) &&
+           read_filesystem_type(process_id, entry.first).value_or(kFilesystemType) == kFilesystemType;
+  });
+}
+
 bool can_change_volume(const Request& request) {
   switch (request.header.opcode) {
     case FUSE_READ:  // A page fault precedes each first store to a shared mapping.
@@ -63,7 +72,28 @@ bool can_change_volume(const Request& request) {
 
 }  // namespace
 
-void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
+void LostLockBarrier::set_locked(KernelInodeId inode, bool is_locked) {
+  if (is_locked ? locked_inodes_.insert(inode).second : locked_inodes_.erase(inode) > 0) {
+    update_marker(inode);
+  }
+}
+
+void LostLockBarrier::update_marker(KernelInodeId inode) {
+  const auto description = descriptions_.lower_bound({inode, 0});
+  markers_.set_marker(table_.get_inode(inode).id,
+                      locked_inodes_.contains(inode) ||
+                          (description != descriptions_.end() && description->first == inode));
+}
+
+// At the first request, the daemon of the earlier mount has left.
+void LostLockBarrier::read_markers() {
+  ended_lock_files_ = markers_.read_ended_mounts();
+  if (!ended_lock_files_.empty()) {
+    start_full_scan();
+  }
+}
+
+void LostLockBarrier::start_full_scan() {
   if (!std::exchange(is_scan_queued_, true)) {
     start_monitoring();
     for (const pid_t process_id : list_processes()) {
@@ -71,9 +101,14 @@ void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
     }
     full_scans_.spawn(scan_all_processes());
   }
+}
+
+void LostLockBarrier::record_loss(KernelInodeId inode, uint64_t file_handle) {
+  start_full_scan();
   lock_files_.insert(table_.get_inode(inode).id);
   descriptions_.emplace(inode, file_handle);
   table_.get_record().set_entry(EntryKind::kLostLock, inode, file_handle);
+  update_marker(inode);
 }
 
 // The descriptor can be gone before the scan, or have been passed over a socket since. A process
@@ -92,10 +127,14 @@ Result<> LostLockBarrier::record_close(const Request& request) {
 void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) {
   if (descriptions_.erase({inode, file_handle}) > 0) {
     table_.get_record().erase_entry(EntryKind::kLostLock, inode, file_handle);
+    update_marker(inode);
   }
 }
 
 Task<Result<>> LostLockBarrier::check_request(const Request& request) {
+  if (!std::exchange(has_read_markers_, true)) {
+    read_markers();
+  }
   if (!request.is_page_read()) {
     co_return co_await check_caller(request);
   }
@@ -203,7 +242,10 @@ Task<> LostLockBarrier::wait_for_scan(pid_t process_id, TimePoint deadline) {
 }
 
 Task<> LostLockBarrier::scan_process(pid_t process_id) {
-  bool is_holder = false;
+  bool is_holder =
+      !ended_lock_files_.empty() &&
+      co_await call_on_worker(workers_,
+                              std::bind_front(uses_ended_mount, process_id, ended_lock_files_));
   for (std::set<InodeId> files; !is_holder && files != lock_files_;) {  // A new loss adds files.
     files = lock_files_;
     is_holder = co_await call_on_worker(workers_, [process_id, device = device_number_, files] {
@@ -221,6 +263,9 @@ Task<> LostLockBarrier::scan_process(pid_t process_id) {
   std::set<RecordNumber> faulted_files = faulted_files_;
   if (unscanned_processes_.empty()) {
     lock_files_.clear();
+    if (const auto files = std::exchange(ended_lock_files_, {}); denied_processes_.empty()) {
+      markers_.remove_markers(files);
+    }
     faulted_files_.clear();
   }
   if (is_holder && !faulted_files.empty()) {
@@ -452,6 +497,7 @@ void LostLockBarrier::publish_state() {
   RecoveryRecord& record = table_.get_record();
   for (const auto& [inode, file_handle] : descriptions_) {
     record.set_entry(EntryKind::kLostLock, inode, file_handle);
+    update_marker(inode);
   }
   for (const pid_t process_id : denied_processes_) {
     publish_denied_process(process_id);

@@ -7,6 +7,7 @@
 #include "fuse/caller/fork_monitor.h"
 #include "fuse/caller/process_lineage.h"
 #include "fuse/caller/process_watcher.h"
+#include "fuse/loss/lock_markers.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
 #include "runtime/worker_threads.h"
@@ -17,28 +18,35 @@ namespace rollfs {
 // has the file open or mapped at the loss is *denied* until it exits, and so are its descendants.
 // The barrier follows all forks from the first lock on, to know the orphans among those.
 //
+// The locks of an earlier mount at the same path, which has ended, count as lost too.
+//
 // At the loss, all processes become *unscanned*. None opens a file before its scan, so every
 // description that a scan finds is from before the loss. A request waits only for the scans of its
 // process and of the ancestors, because that of a blocked process can take any time.
 class LostLockBarrier {
  public:
   LostLockBarrier(dev_t device_number, pid_t supervisor_id, InodeTable& table,
-                  WorkerThreads& workers, ProcessWatcher processes)
+                  WorkerThreads& workers, ProcessWatcher processes, LockMarkers markers)
       : device_number_(device_number),
         supervisor_id_(supervisor_id),
         table_(table),
         workers_(workers),
-        processes_(std::move(processes)) {}
+        processes_(std::move(processes)),
+        markers_(std::move(markers)) {}
 
   // Precedes the reply that grants a lock.
   void start_monitoring();
+  // Call when `inode` gets its first granted lock, before that reply, or loses its last one.
+  void set_locked(KernelInodeId inode, bool is_locked);
   void record_loss(KernelInodeId inode, uint64_t file_handle);
   // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
   Result<> record_close(const Request& request);
   void record_release(KernelInodeId inode, uint64_t file_handle);
 
   // While this is false, check_request() succeeds.
-  [[nodiscard]] bool is_active() const { return !descriptions_.empty() || has_processes(); }
+  [[nodiscard]] bool is_active() const { 
+    return !descriptions_.empty() || has_processes() || !has_read_markers_;
+  }
   // Fails with EIO if `request` lets a denied process change the volume.
   Task<Result<>> check_request(const Request& request);
 
@@ -55,6 +63,9 @@ class LostLockBarrier {
   Task<Result<>> check_caller(const Request& request);
   Task<Result<>> signal_mapping_processes(std::set<RecordNumber> numbers);
 
+  void update_marker(KernelInodeId inode);
+  void read_markers();
+  void start_full_scan();
   void add_unscanned_process(pid_t process_id);
   void resume_classification();
   Task<> scan_all_processes();
@@ -91,6 +102,11 @@ class LostLockBarrier {
   std::set<pid_t> replaced_processes_;
   std::optional<ForkMonitor> forks_;
   ProcessLineage lineage_{table_.get_record()};
+
+  LockMarkers markers_;
+  bool has_read_markers_ = !markers_.is_enabled();
+  std::set<KernelInodeId> locked_inodes_;
+  LockMarkers::FilesByDevice ended_lock_files_;  // Of earlier mounts, until the scans end.
 
   std::set<pid_t> unscanned_processes_;
   std::set<pid_t> running_scans_;         // A subset.

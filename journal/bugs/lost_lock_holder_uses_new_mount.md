@@ -1,0 +1,16 @@
+# A job whose file lock had ended with its mount wrote through the next one
+
+**Found by:** Suspected by a model that read the source. Another model reproduced it.
+
+**Symptom:** A node was killed and mounted again. Its job still had the old descriptor, and appended by path to the output of the lock's new holder.
+
+**Cause:** The barrier after a lost lock lived in the memory of one mount.
+
+**Fix:** Each locked file has an empty marker file in `/run/rollfs-locks`. A new mount at the same path scans the processes for the marked files of mounts without a daemon,
+and denies them as after a rejoin. Denying every process with any descriptor of a dead mount needs no markers, but would deny each dispatcher with a log on the volume.
+
+Not covered: a mount at another path, an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
+
+**Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. A scan of all processes if a mount finds markers.
+
+**Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`.

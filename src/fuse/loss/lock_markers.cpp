@@ -1,0 +1,110 @@
+#include "fuse/loss/lock_markers.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/parse.h"
+#include "fuse/caller/process_files.h"
+
+namespace rollfs {
+namespace {
+
+FileDescriptor open_directory(const std::filesystem::path& path) {
+  return FileDescriptor(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
+}
+
+}  // namespace
+
+LockMarkers::LockMarkers(std::filesystem::path root_directory,
+                         const std::filesystem::path& mountpoint, dev_t device_number)
+    : root_directory_(std::move(root_directory)),
+      name_prefix_(fmt::format("{:08x} ", compute_checksum(std::as_bytes(std::span(mountpoint.native()))))),
+      device_number_(device_number) {
+  if (root_directory_.empty()) {
+    return;
+  }
+  // Another user who could lock a directory would hide its markers.
+  ::mkdir(root_directory_.c_str(), S_IRWXU);
+  ::mkdir(get_directory(device_number_).c_str(), S_IRWXU);
+  directory_ = open_directory(get_directory(device_number_));
+  if (!directory_.is_valid() || ::flock(directory_.get(), LOCK_SH) != 0) {
+    log_info("a later mount will not know which file locks have ended with this one: {}",
+             make_system_error("cannot use {}", root_directory_.string()).value().to_string());
+  }
+}
+
+void LockMarkers::set_marker(InodeId file, bool is_locked) {
+  if (!directory_.is_valid() || marked_files_.contains(file) == is_locked) {
+    return;
+  }
+  const std::filesystem::path path = get_marker_path(device_number_, file);
+  if (is_locked) {
+    marked_files_.insert(file);
+    ::mknod(path.c_str(), S_IFREG, 0);
+  } else {
+    marked_files_.erase(file);
+    ::unlink(path.c_str());
+  }
+}
+
+LockMarkers::FilesByDevice LockMarkers::read_ended_mounts() {
+  if (!directory_.is_valid()) {
+    return {};
+  }
+  std::set<std::filesystem::path> current_paths;
+  for (const InodeId file : marked_files_) {
+    current_paths.insert(get_marker_path(device_number_, file));
+  }
+  for (const std::filesystem::path& path : list_proc_directory(get_directory(device_number_))) {
+    if (!current_paths.contains(path)) {
+      ::unlink(path.c_str());
+    }
+  }
+  FilesByDevice files;
+  for (const std::filesystem::path& directory : list_proc_directory(root_directory_)) {
+    const dev_t device = parse_integer<dev_t>(directory.filename().native()).value_or(0);
+    if (std::set<InodeId> markers = list_markers(device);
+        !markers.empty() && ::flock(open_directory(directory).get(), LOCK_EX | LOCK_NB) == 0) {
+      files[device] = std::move(markers);
+    }
+  }
+  return files;
+}
+
+void LockMarkers::remove_markers(const FilesByDevice& files) const {
+  for (const auto& [device, ids] : files) {
+    for (const InodeId file : ids) {
+      ::unlink(get_marker_path(device, file).c_str());
+    }
+  }
+}
+
+std::filesystem::path LockMarkers::get_directory(dev_t device) const {
+  return root_directory_ / std::to_string(device);
+}
+
+std::filesystem::path LockMarkers::get_marker_path(dev_t device, InodeId file) const {
+  return get_directory(device) / fmt::format("{}{} {}", name_prefix_, file.number, file.generation);
+}
+
+std::set<InodeId> LockMarkers::list_markers(dev_t device) const {
+  std::set<InodeId> files;
+  for (const std::filesystem::path& path : list_proc_directory(get_directory(device))) {
+    const std::string name = path.filename();
+    if (InodeId file; name.starts_with(name_prefix_) &&
+                      std::istringstream(name.substr(name_prefix_.size())) >> file.number >>
+                          file.generation) {
+      files.insert(file);
+    }
+  }
+  return files;
+}
+
+}  // namespace rollfs
