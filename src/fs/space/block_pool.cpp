@@ -167,6 +167,22 @@ std::vector<Checksum> BlockPool::stage_blocks(BlockNumber first_block, const Buf
   return to_checksums(hashes);
 }
 
+// A view without room for the ranges of a failed node withholds the gaps between them too. Those
+// are small only near a claim, so other ranges may take just a third of the room that remains.
+bool BlockPool::can_recycle_range(BlockNumber first) {
+  const View& view = *volume_.view;
+  if (std::exchange(budget_epoch_, view.epoch) != view.epoch) {
+    const size_t max_count = get_max_withheld_range_count(view);
+    distant_range_budget_ =
+        (max_count - std::min(max_count, view.quarantine.withheld_ranges.size())) / 3;
+  }
+  const size_t range_count = ranges_.size() + quarantine_.size();
+  const uint64_t distance =
+      std::max(first, last_claimed_block_) - std::min(first, last_claimed_block_);
+  return range_count <= kMaxRecycledRangeCount &&
+         (distance <= max_count_ || range_count <= distant_range_budget_);
+}
+
 void BlockPool::free(BlockRange range, EpochRange epochs) {
   if (volume_.snapshots.is_needed(epochs)) {
     retention_.add_entry(
@@ -179,7 +195,7 @@ void BlockPool::free(BlockRange range, EpochRange epochs) {
   quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
   if (volume_.has_format_2() && (free_count_ + quarantined_count_ > reserved_count_ + max_count_ ||
-                                 ranges_.size() + quarantine_.size() > kMaxRecycledRangeCount)) {
+                                 !can_recycle_range(range.first))) {
     table_.replace(quarantine_.back().range.position,
                    make_entry(range.first, range.count, /*is_surplus=*/true));
   }
@@ -196,6 +212,7 @@ void BlockPool::reallocate(const OwnedRange& range) {
 }
 
 void BlockPool::add_claimed(OwnedRange range) {
+  last_claimed_block_ = range.first;
   claimed_ranges_.push_back({range, log_.get_commit_mark()});
   quarantined_count_ += range.count;
 }

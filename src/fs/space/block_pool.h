@@ -74,7 +74,7 @@ class BlockPool {
   // The view lists the ranges that a failure withholds, and has room for about 1,800.
   static constexpr size_t kMaxRecycledRangeCount = 512;
 
-  // Freed blocks beyond `max_count` or kMaxRecycledRangeCount bypass the pool, so that a failure
+  // Freed blocks beyond `max_count` or can_recycle_range() bypass the pool, so that a failure
   // does not withhold them.
   BlockPool(Volume& volume, SlotTable& table, SnapshotRetention& retention, uint64_t max_count)
       : volume_(volume),
@@ -161,6 +161,7 @@ class BlockPool {
   static SlotEntry make_entry(BlockNumber first, uint64_t count, bool is_surplus = false);
   [[nodiscard]] bool has_durable_claim() const;
   void merge_range(OwnedRange range);
+  bool can_recycle_range(BlockNumber first);
   void index_range(const OwnedRange& range);
   OwnedRange unindex_range(BlockNumber first);
   // Allocates `count` blocks at the start or at the end of `range`, which is not indexed.
@@ -174,6 +175,9 @@ class BlockPool {
   SlotTable& table_;
   SnapshotRetention& retention_;
   uint64_t max_count_;
+  BlockNumber last_claimed_block_ = 0;
+  uint64_t budget_epoch_ = 0;  // Of the view that `distant_range_budget_` is for.
+  size_t distant_range_budget_ = 0;
   std::map<BlockNumber, OwnedRange> ranges_;
   std::set<std::pair<uint64_t, BlockNumber>> ranges_by_count_;
   // Freed blocks keep their content until no replay can need it, either as the old state of an
