@@ -55,4 +55,4 @@ during an eviction or the absence of the daemon. The rows without one were only 
 | `KernelRetries`, `LinkRetries` | **Lost** | **Lost** | Drained for up to 1 s | |
 | Control clients | Refused | Refused | [Were refused](bugs/upgrade_fails_commands.md); now wait | |
 
-A lost retry record gives `ESTALE` if the repeated call loses a second race with another node. 200 upgrades under three jobs that link a name which another node keeps replacing gave 3 of them in 14,775 calls.
+A lost retry record gives `ESTALE` if the repeated call loses a second race with another node. 200 upgrades under three jobs that link a name which another node keeps replacing gave 3 of them in 14,775 calls, and none in 13,507 once the drain included those retries.

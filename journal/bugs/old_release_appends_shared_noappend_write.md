@@ -1,13 +1,13 @@
-# The upgrade from 1.3.0 appends an io_uring write with `RWF_NOAPPEND` to a shared file
+# The upgrade from 1.3.0 appended an io_uring write with `RWF_NOAPPEND` to a shared file
 
 **Found by:** The developer, a model.
 
-**Symptom:** The write that waits during the pause succeeds, but goes to the end of a file that another node uses.
+**Symptom:** The write that waited during the pause succeeded, but went to the end of a file that another node uses.
 
 **Cause:** See [old_release_fails_shared_ring_write](old_release_fails_shared_ring_write.md).
 
-**Fix:** None. Refusing such writes was tried, and failed ordinary appends: [upgrade_interrupts_ring_append](upgrade_interrupts_ring_append.md).
+**Fix:** That of [ring_noappend_write_is_appended](ring_noappend_write_is_appended.md), with its limits: the write gives `EINTR` and changes nothing. Refusing every untraceable write had [failed ordinary appends](upgrade_interrupts_ring_append.md).
 
 **Cost:** None.
 
-**Test:** `tests/scenarios/known_issues/upgrade/old_release_appends_shared_noappend_write.py`.
+**Test:** `regressions/upgrade/old_release_appends_shared_noappend_write.py`.

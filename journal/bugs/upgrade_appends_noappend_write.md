@@ -8,6 +8,6 @@
 
 **Fix:** The same. If the old daemon has passed no bounds, the write fails with `EINTR`, unless another node uses the file.
 
-**Cost:** None. It remains as [old_release_appends_shared_noappend_write](old_release_appends_shared_noappend_write.md).
+**Cost:** None. For a shared file, see [old_release_appends_shared_noappend_write](old_release_appends_shared_noappend_write.md).
 
 **Test:** `tests/scenarios/regressions/upgrade/upgrade_appends_noappend_write.py`, `tests/scenarios/regressions/upgrade/new_daemon_misplaces_ring_write.py`.

@@ -159,8 +159,8 @@ class ClusterSimulation {
     workload_.snapshot_time_error = configuration.snapshot_time_error;
     workload_.orphan_batch_size = configuration.orphan_batch_size;
     workload_.creates_after_batch = configuration.creates_after_batch;
-    workload_.may_run_out_of_space = configuration.has_quotas || configuration.is_nearly_full ||
-                                     configuration.orphan_batch_size == kOrphanCountToFillTable;
+    workload_.may_run_out_of_space =
+        configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
     if (!workload_.starts_with_format_1) {
       faults_.enable_late_writes(kMaxWriteDelay);
     }
