@@ -7,8 +7,11 @@
 **Cause:** [The freeze holds page READs](frozen_volume_copy_is_inconsistent.md) of such a file, since a store could reach any
 cached page.
 
-**Fix:** None yet. The fix stays, since the old bug made a copy of the disk inconsistent.
+**Fix:** A READ whose caller waits in such a copy is served, and the file is flushed 50 ms later, which drops its pages again. A store in between changes the frozen volume, and then
+[the thaw fails](rejoin_lets_store_pass_freeze.md). Before, the copy itself waited until the freeze had timed out, which failed the thaw too.
 
-**Cost:** None.
+A copy still waits for a page that a held fault has locked, and if its caller is uninspectable.
 
-**Test:** `known_issues/backup/freeze_blocks_sendfile.py`.
+**Cost:** A backup can fail because of a `sendfile` and a store that meet during its freeze.
+
+**Test:** `regressions/backup/freeze_blocks_sendfile.py`.

@@ -11,7 +11,7 @@ would have blocked `read` on every node. A failing `thaw` would have broken the 
 
 The reclaim of orphans still continues, so the documents still require a copy from one instant.
 
-**Cost:** Loads from such a file wait too, since a READ does not show which access caused it. So do `mmap` and `sendfile` of it on that node. In a freeze, each
+**Cost:** Loads from such a file wait too, since a READ does not show which access caused it. So does `mmap` of it on that node, but [not `sendfile`](freeze_blocks_sendfile.md). In a freeze, each
 page READ of a file that is open with `O_RDWR` scans all processes (counted).
 
 **Test:** `regressions/backup/frozen_volume_copy_is_inconsistent.py`, and `freeze_serves_read_only_pages.py` for the reads that must continue.

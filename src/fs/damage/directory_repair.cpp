@@ -358,11 +358,11 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   std::optional<NameCounter> counter(std::in_place, services, id);
   CO_TRY(co_await counter->scan_records(is_cancelled));
   CO_TRY(co_await counter->count_names(is_cancelled));
-  CO_TRY(co_await counter->find_changed_links(is_cancelled));
   CO_TRY(co_await monitor.begin_repair(id));
   std::set<InodeId> unconfirmed = CO_TRY(co_await rebuild_index(services, *counter, id));
   const bool is_never_cancelled = false;
   CO_TRY(co_await counter->count_names(is_never_cancelled));
+  CO_TRY(co_await counter->find_changed_links(is_cancelled));  // Follows the last counted name.
   std::set<InodeId> candidates = counter->list_candidates();
   std::set<InodeId> incomplete_files = candidates;  // Each count has had too few of their names.
   std::set<InodeId> repaired_directories;

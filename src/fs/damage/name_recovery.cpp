@@ -268,7 +268,8 @@ class NameRecovery {
       const std::string name = add_name_suffix(kLostAndFoundName, suffix);
       const Attributes found =
           CO_TRY(co_await create_file(services_, kRootInode, name,
-                                      {.mode = kPrivateDirectoryMode, .is_exclusive = false}))
+                                      {.mode = kPrivateDirectoryMode, .is_exclusive = false},
+                                      SpacePriority::kRemoval))
               .attributes;
       if (found.id.number != 0) {  // Otherwise it is the placeholder of a damaged file.
         services_.references.drop(found.id, 1);

@@ -210,7 +210,8 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
 
 // Returns nothing if the name can no longer be pending.
 Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
-                                                  NewName& vacant, NewFile file) {
+                                                  NewName& vacant, NewFile file,
+                                                  SpacePriority priority) {
   const InodeId parent = vacant.directory->get_id();
   Inheritance inherited = CO_TRY(co_await inherit_from_parent(services, parent, file));
   QuotaReservation quota = CO_TRY(co_await services.quotas.reserve(inherited.charge));
@@ -226,7 +227,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     CO_TRY(co_await services.times.lock_for_persistent_change(vacant.directory));
   }
   Reservation reservation =
-      CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, SpacePriority::kGrowth));
+      CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, priority));
   if (vacant.is_pending && !services.pending_names.can_add(vacant.name)) {
     count_probe("fs.pending_name_refused");
     co_return std::nullopt;
@@ -310,7 +311,7 @@ Result<uint32_t> run_name_check(const NameCheck& check, const AccessRules& direc
 }
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
-                                std::string_view name, NewFile file) {
+                                std::string_view name, NewFile file, SpacePriority priority) {
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
   while (true) {
@@ -324,7 +325,8 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
       co_return co_await services.resolver.resolve_locked_entry(
           {std::move(locked.directory), std::move(locked.bucket), locked.entry});
     }
-    const std::optional<Entry> entry = CO_TRY(co_await create_at_name(services, locked, file));
+    const std::optional<Entry> entry =
+        CO_TRY(co_await create_at_name(services, locked, file, priority));
     if (entry) {
       co_return *entry;
     }

@@ -43,7 +43,8 @@ Result<uint32_t> run_name_check(const NameCheck& check, const AccessRules& direc
                                 const Inode* inode);
 
 Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId parent,
-                                std::string_view name, NewFile file);
+                                std::string_view name, NewFile file,
+                                SpacePriority priority = SpacePriority::kGrowth);
 Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, InodeId parent,
                                         NewFile file);
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,

@@ -10,6 +10,14 @@
 namespace rollfs {
 namespace {
 
+// For a page that is served during a freeze. Lets its reader finish.
+constexpr Duration kFrozenPageLifetime = 50ms;
+
+Task<> call_after(const EventLoop& loop, Duration delay, std::function<void()> function) {
+  co_await sleep_for(loop, delay);
+  function();
+}
+
 // Returns the file whose data `request` changes, or 0.
 KernelInodeId find_changed_inode(const Request& request) {
   switch (request.header.opcode) {
@@ -352,7 +360,9 @@ bool WritablePages::must_wait_for_thaw(KernelInodeId inode) const {
          (file == files_.end() || file->second.reply_pin_count == 0);
 }
 
-// No store can reach the pages of a file without a writable mapping, since mmap() drops them.
+// No store can reach the pages of a file without a writable mapping, since mmap() drops them. A
+// copy such as sendfile() gets its pages too. If a store reaches one before its flush, the thaw
+// fails.
 Task<bool> WritablePages::wait_for_thaw(const Request& request, Access& access) {
   constexpr Duration kPollInterval = 20ms;
   const KernelInodeId inode = request.header.nodeid;
@@ -362,6 +372,17 @@ Task<bool> WritablePages::wait_for_thaw(const Request& request, Access& access) 
        number = services_.table.get_inode(inode).id.number] {
         return !may_have_writable_mapping(device, number, thread_id);
       });
+  if (!is_read_only && co_await run_process_scan([thread_id = request.header.pid] {
+        const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+        return call && uses_kernel_buffers(*call);
+      })) {
+    tasks_.spawn(call_after(services_.loop, kFrozenPageLifetime, [this, inode] {
+      if (File* file = find_file(inode); is_frozen_ && file != nullptr && file->needs_flush()) {
+        start_flush(*file);
+      }
+    }));
+    co_return true;
+  }
   while (!is_read_only && must_wait_for_thaw(inode)) {
     co_await sleep_for(services_.loop, kPollInterval);
   }

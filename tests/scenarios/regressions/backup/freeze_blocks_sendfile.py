@@ -10,7 +10,7 @@ import tempfile
 
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
 
-COPY_TIMEOUT = 20
+COPY_TIMEOUT, FILE_SIZE = 20, 1 << 20
 JOB_SOURCE = """
 import mmap, os, sys
 is_control = "--control" in sys.argv
@@ -25,7 +25,7 @@ COPY_SOURCE = "import shutil, sys; shutil.copyfile(*sys.argv[1:])"
 def main() -> int:
     with Cluster(2) as cluster, tempfile.TemporaryDirectory() as output_directory:
         path = cluster.get_path(0, "table")
-        write_file(path, b"o" * 65536)
+        write_file(path, b"o" * FILE_SIZE)
         command = [sys.executable, "-c", JOB_SOURCE, path, *sys.argv[2:]]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
             assert job.stdout and job.stdout.readline()
