@@ -113,3 +113,16 @@ but every extending write to a shared file would pay for a thread, and io_uring 
 - `ReplacesSupervisorWhichKeepsItsDuties` had failed once. It passed 759 runs under CPU load. With the
   supervisor's scheduling group at nice 19, 49 of 502 runs failed, all in one way: the test restarted the
   node after the supervisor's last log line but before its exit. It now waits for the exit.
+
+## Attempts to show the remaining race
+
+Two real mounts on Linux 7.3 and a busy machine. One node kept raising a modification time, and readers on the other compared it with the last change that had returned.
+
+| Readers | Changes | Stale times |
+|---|---|---|
+| 5 processes in `fstat` of a directory, without a pause | 42,594 | 0 |
+| 24 with pauses of 0.4 ms, so that some are not waiting for a reply when another stores it | 32,196 | 0 |
+| 4 threads with random pauses beside one in `stat` by path, for a directory | 13,150 | 0 |
+| The same for a regular file | 10,376 | 0 |
+
+The race is still in the kernel's source. Removing all timeouts would raise a scratch file from 5 requests to 27, so it was not done for a race that no test shows.

@@ -76,3 +76,10 @@ range that has blocked for 20 ms into 16, down to single pages, with at most 2,0
 | FUSE requests, messages and disk commands of a scratch file or a read-only open | | Unchanged |
 
 Each request costs one more hash table lookup. An active mount has four more timer wakeups per second.
+
+## A caller in state D
+
+No test has shown a stale name or attribute from such a caller. In the source, the only sleeps between a reply and its timeouts that the daemon does not exclude are the
+allocation of the inode and the wait for an earlier inode with its identifier. Stalling the first takes the throttling of a memory cgroup, which was not tried.
+That caller holds the parent's lock, so an expiry of its name waits for it, and only the attributes are at risk. A fix would count state D as progress only once an
+invalidation finds the inode.

@@ -11,8 +11,10 @@ join.
 being enabled, it refreshes every 250 ms, and the daemon checks each `open`. With the poll alone, the node
 still served after the command had returned. If the command was killed after its write, other checks of
 directories could ignore an ACL until that refresh. So such a mount now holds a lock in PR from its join on, which the last stage must get in EX.
-The poll remains for members of 1.2.1, which take no such lock.
+The poll remains for members of 1.2.1, which take no such lock. Beside those, the 250 ms remained,
+so such a mount now fails the GETATTR of a directory with an ACL, which each path through it needs.
 
-**Cost:** By count: four reads per second on such a node, until it is remounted.
+**Cost:** By count: four reads per second on such a node, and one GETATTR after each LOOKUP of a directory, until it is remounted.
 
-**Test:** `tests/scenarios/regressions/permissions/rejoin_during_enable_acls.py` and `AclStageTest`.
+**Test:** `tests/scenarios/regressions/permissions/rejoin_during_enable_acls.py`, `AclStageTest` and
+`OperationsTest.MountWithoutAclsRefusesPathsThroughADirectoryWithAnAcl`.

@@ -121,6 +121,20 @@ TEST_P(AclRequestTest, OnlyAnOpenByAnotherUserReadsTheAcl) {
   }
 }
 
+TEST_F(OperationsTest, MountWithoutAclsRefusesPathsThroughADirectoryWithAnAcl) {
+  for (const char* name : {"plain", "restricted"}) {
+    const InodeId directory = create_remotely(name, "", S_IFDIR | 0755);
+    call_on_loop([&] { filesystem_.add_file(directory, "file", {.mode = S_IFREG | 0644}); });
+  }
+  call_on_loop([&] {
+    filesystem_.enable_acls();
+    filesystem_.get_file("restricted")
+        .xattrs.emplace(kAccessAclXattr, Acl::make_minimal(0755).encode());
+  });
+  EXPECT_EQ(get_errno(::access(get_path("plain/file").c_str(), F_OK)), 0);
+  EXPECT_EQ(get_errno(::access(get_path("restricted/file").c_str(), F_OK)), EIO);
+}
+
 TEST_F(OperationsTest, ChangesAttributes) {
   const InodeId id = create_remotely("file", "0123456789");
   const FileDescriptor file = open_file("file");

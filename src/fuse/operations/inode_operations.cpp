@@ -103,6 +103,14 @@ uint64_t get_copied_size(const Request& request) {
 }  // namespace
 
 Task<Result<Reply>> Operations::get_attributes(Request& request) {
+  if (may_ignore_acls() && table_.get_inode(request.header.nodeid).is_directory) {
+    return request.worker_job ? and_then(read_attributes(request),
+                                         [](Reply&& reply) {
+                                           reply.max_attribute_duration = 0s;
+                                           return std::move(reply);
+                                         })
+                              : read_attributes_without_acl(request);
+  }
   const ChangeReceipt* creation =
       table_.get_record().find_creation(request.header.nodeid, request.header.pid);
   return creation != nullptr ? confirm_creation(request, *creation) : read_attributes(request);

@@ -151,7 +151,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
       directory_mover_.watch_directory(entry->attributes.id);
     }
   }
-  if (caches_lookup_attributes_) {
+  if (caches_lookup_attributes_ && !(S_ISDIR(entry->attributes.mode) && may_ignore_acls())) {
     reply.max_attribute_duration = get_attribute_duration(entry->attributes);
   }
   co_return reply;

@@ -212,6 +212,10 @@ class Operations {
 
   // permission_checks.cpp
   // True if check_access() must precede `request`, an OPEN, OPENDIR or SETATTR.
+  // The kernel ignores the ACLs of a volume that has got them since the mount.
+  [[nodiscard]] bool may_ignore_acls() const { return !has_acls_ && filesystem_.has_acls(); }
+  // For the GETATTR of a directory on such a mount. Fails with EIO if that has an ACL.
+  Task<Result<Reply>> read_attributes_without_acl(Request& request);
   [[nodiscard]] bool needs_permission_check(const Request& request) const;
   Task<Result<>> check_open(const Request& request);
   // `had_stored_permissions` is the state of the AttributeTracker when `request` started.

@@ -23,12 +23,24 @@ bool is_touch(const fuse_setattr_in& input) {
 
 bool Operations::needs_permission_check(const Request& request) const {
   if (request.header.opcode != FUSE_SETATTR) {
-    // The kernel ignores the ACLs of a volume that has got them since the mount.
-    return !get_tracker(request.header.nodeid).has_original_permissions() ||
-           (!has_acls_ && filesystem_.has_acls());
+    return !get_tracker(request.header.nodeid).has_original_permissions() || may_ignore_acls();
   }
   const auto input = request.get_argument<fuse_setattr_in>();
   return is_touch(input) || (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE;
+}
+
+// Each permission check of the directory needs this reply. The ACL can be set between the reads.
+Task<Result<Reply>> Operations::read_attributes_without_acl(Request& request) {
+  const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
+  const Timestamp change_time = CO_TRY(co_await filesystem_.get_attributes(id)).change_time;
+  if (CO_TRY(co_await filesystem_.read_access_rules(id)).acl) {
+    co_return make_error(EIO, "it has an ACL, which only a new mount can enforce");
+  }
+  const Attributes attributes = CO_TRY(co_await filesystem_.get_attributes(id));
+  co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)},
+                  .max_attribute_duration = attributes.change_time == change_time
+                                                ? get_attribute_duration(attributes)
+                                                : 0s};
 }
 
 // Another node can change the permissions while the request waits for the lock of the inode.
