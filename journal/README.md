@@ -160,6 +160,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [promise-audit](promise-audit.md): The audits of the promises of 1.1 and 1.2
 - [manual-audit](manual-audit.md): Where the manual of 1.2.0 was weaker than the requirements or contradicted itself
 - [checker-exemptions](checker-exemptions.md): What the tests and checkers exempt, and which exemptions were removed
+- [restored-tests](restored-tests.md): The tests that had lost their triggers, and how each was shown to fail again
 - [handover-audit](handover-audit.md): The state that a live upgrade carries, rebuilds or loses
 - [architecture-review](architecture-review.md): The review of the architecture, and of changed test checks
 - [new-user-audit](new-user-audit.md): Following the manual as a new user

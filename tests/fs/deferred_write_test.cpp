@@ -227,9 +227,25 @@ TEST_F(DeferredWriteTest, OverwriteKeepsTheLoss) {
   kill_node(0);
   ASSERT_EQ(read_lost_offset(), 0);
   SimulatedNode& node = get_node(1);
+  ASSERT_OK(node.write_data(file_, 1, std::string(199, 'x')));
+  EXPECT_EQ(read_lost_offset(), 0);
   ASSERT_OK(node.write_data(file_, 0, std::string(300, 'a')));
   EXPECT_EQ(read_lost_offset(), 0);
   EXPECT_EQ(get_error_code(node.rename_file("/file", "/renamed")), EIO);
+}
+
+TEST_F(DeferredWriteTest, OneByteAboveTheLostOffsetKeepsTheLoss) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  kill_node(0);
+  ASSERT_EQ(read_lost_offset(), 0);
+  SimulatedNode& node = get_node(1);
+  ASSERT_OK(node.truncate_file(file_, 1));
+  EXPECT_EQ(read_lost_offset(), 0);
+  EXPECT_EQ(get_error_code(node.read_data(file_, 0, 1)), EIO);
+  ASSERT_OK(node.truncate_file(file_, 0));
+  EXPECT_EQ(read_lost_offset(), std::nullopt);
 }
 
 TEST_F(DeferredWriteTest, SynchronousWriteFailsWithoutEffectIfItWouldBeUnreadable) {
@@ -244,6 +260,7 @@ TEST_F(DeferredWriteTest, SynchronousWriteFailsWithoutEffectIfItWouldBeUnreadabl
         file_, offset, as_bytes(model_), {.is_append = is_append, .must_be_readable = true})));
   };
   EXPECT_EQ(write_synchronously(0, /*is_append=*/true), EIO);
+  EXPECT_EQ(write_synchronously(0, /*is_append=*/false), EIO);
   EXPECT_EQ(write_synchronously(1, /*is_append=*/false), EIO);
   EXPECT_EQ(require_value(node.get_attributes(file_)).size, model_.size());
   accept_loss();

@@ -1,4 +1,6 @@
 // An overwrite needs no free space, although data is copy-on-write.
+#include <gtest/gtest-spi.h>
+
 #include "fs/space_fixture.h"
 #include "sim_cluster/end_quarantine.h"
 
@@ -18,6 +20,55 @@ class FullVolumeOverwriteTest : public SmallVolumeTest {
     }
     return blocks;
   }
+
+  void count_refusal(const Result<>& result) {
+    EXPECT_THAT(get_error_code(result), testing::AnyOf(0, ENOSPC));
+    refused_count_ += result ? 0 : 1;
+  }
+
+  // Each kill must leave all or nothing of the write.
+  void kill_overwriting_node(bool ends_quarantines) {
+    create_file();
+    ASSERT_OK(write_range(0, 0, kMiB));
+    fill_volume(1);
+    const uint64_t filler_size = get_filler_size();
+    const auto needs_refusal = [&] { return !ends_quarantines && refused_count_ == 0; };
+    for (int round = 0; round < (needs_refusal() ? 200 : 24); ++round) {
+      SCOPED_TRACE(fmt::format("round {}", round));
+      const std::string data = generate_data(kMiB, 1000 + round);
+      {
+        const PendingCall<void> call(
+            get_node(0),
+            get_node(0).get_mount().write(file_, 0, as_bytes(std::string_view(data)), {}));
+        cluster_->advance_clock(generate_delay(12ms));
+      }
+      get_node(0).kill();
+      std::optional<PendingCall<void>> overwrite;
+      if (round % 2 == 0) {
+        overwrite.emplace(get_node(2), get_node(2).get_mount().write(
+                                           filler_, 0, as_bytes(std::string_view(data)), {}));
+      }
+      ASSERT_OK(cluster_->wait_until_stable());
+      if (ends_quarantines) {
+        ASSERT_OK(end_quarantine(get_node(1)));
+      }
+      if (overwrite) {
+        count_refusal(overwrite->wait_for_result());
+      }
+      cluster_->advance_clock(1s);  // A survivor adopts the blocks.
+      fill_volume(1 + (round / 2 % 2));
+      const std::string content = require_value(get_node(1).read_file("/file"));
+      ASSERT_TRUE(content == model_ || content == data);
+      model_ = content;
+      count_refusal(write_range(2, 0, kMiB));
+      ASSERT_OK(get_node(0).start());
+      open_files(0);
+      fill_volume(0);
+    }
+    EXPECT_EQ(get_filler_size(), filler_size);
+  }
+
+  int refused_count_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FullVolumeOverwriteTest, testing::Values(1, 2, 3));
@@ -89,39 +140,14 @@ TEST_P(FullVolumeOverwriteTest, SucceedsOnAllNodesAtOnceBesideAppends) {
 }
 
 TEST_P(FullVolumeOverwriteTest, CrashLeavesAWholeWriteAndReturnsTheBorrowedBlocks) {
-  create_file();
-  ASSERT_OK(write_range(0, 0, kMiB));
-  fill_volume(1);
-  const uint64_t filler_size = get_filler_size();
-  for (int round = 0; round < 24; ++round) {
-    const std::string data = generate_data(kMiB, 1000 + round);
-    {
-      const PendingCall<void> call(
-          get_node(0),
-          get_node(0).get_mount().write(file_, 0, as_bytes(std::string_view(data)), {}));
-      cluster_->advance_clock(generate_delay(12ms));
-    }
-    get_node(0).kill();
-    std::optional<PendingCall<void>> overwrite;
-    if (round % 2 == 0) {
-      overwrite.emplace(get_node(2), get_node(2).get_mount().write(
-                                         filler_, 0, as_bytes(std::string_view(data)), {}));
-    }
-    ASSERT_OK(cluster_->wait_until_stable());
-    ASSERT_OK(end_quarantine(get_node(1)));
-    if (overwrite) {
-      ASSERT_OK(overwrite->wait_for_result()) << "round " << round;
-    }
-    cluster_->advance_clock(1s);  // A survivor adopts the blocks.
-    fill_volume(1 + (round / 2 % 2));
-    const std::string content = require_value(get_node(1).read_file("/file"));
-    ASSERT_TRUE(content == model_ || content == data) << "round " << round;
-    ASSERT_OK(write_range(2, 0, kMiB)) << "round " << round;
-    ASSERT_OK(get_node(0).start());
-    open_files(0);
-    fill_volume(0);
-  }
-  EXPECT_EQ(get_filler_size(), filler_size);
+  ASSERT_NO_FATAL_FAILURE(kill_overwriting_node(/*ends_quarantines=*/true));
+  EXPECT_EQ(refused_count_, 0);
+}
+
+// Expected failure: a known issue. The failures withhold the reserve.
+TEST_P(FullVolumeOverwriteTest, CrashesFailNoLaterOverwrite) {
+  ASSERT_NO_FATAL_FAILURE(kill_overwriting_node(/*ends_quarantines=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count_, 0), "refused_count_");
 }
 
 TEST_P(FullVolumeOverwriteTest, SucceedsForTheCachedDataOfAnUnlinkedFile) {

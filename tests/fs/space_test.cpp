@@ -1,8 +1,10 @@
 // A full volume: who gets ENOSPC, what still works, and that all space comes back.
+#include <gtest/gtest-spi.h>
+
+#include "format/quarantine.h"
 #include "fs/filesystem_fixture.h"
 #include "fs/space/space_manager.h"
 #include "runtime/combinators.h"
-#include "sim_cluster/end_quarantine.h"
 
 namespace rollfs {
 namespace {
@@ -32,6 +34,15 @@ class SpaceTest : public FilesystemTest {
     const uint64_t size = require_value(node.get_attributes(file)).size;
     node.close_file(file);
     return size;
+  }
+
+  // It is a known issue that the pool of a failed node is available only after its quarantine.
+  void expect_all_space_available(size_t node_index, std::string_view path) {
+    const uint64_t min_count = empty_space_.block_count - kUnusableBlockCount;
+    EXPECT_NONFATAL_FAILURE(EXPECT_GE(fill_volume(node_index, path) / kBlockSize, min_count),
+                            "min_count");
+    cluster_->advance_clock(kQuarantineDuration + 1min);
+    EXPECT_GE(fill_volume(node_index, path) / kBlockSize, min_count);
   }
 
   FreeSpace empty_space_;
@@ -172,8 +183,7 @@ TEST_F(SpaceTest, PoolOfAKilledNodeBecomesAvailable) {
   ASSERT_OK(get_node(1).write_file("/filler", "x"));
   kill_node(1);
   cluster_->advance_clock(1s);
-  ASSERT_OK(end_quarantine(get_node(0)));
-  EXPECT_GE(fill_volume(0, "/filler") / kBlockSize, empty_space_.block_count - kUnusableBlockCount);
+  expect_all_space_available(0, "/filler");
 }
 
 TEST_F(SpaceTest, CreateFailsOnlyWhenEveryRecordIsUsed) {
@@ -249,8 +259,7 @@ TEST_F(SpaceTest, PoolFromBeforeACrashBecomesAvailableWhileItsNodeIsIdle) {
   cluster_->advance_clock(1s);
   crash_and_restart_cluster();
   cluster_->advance_clock(1s);
-  ASSERT_OK(end_quarantine(get_node(2)));
-  EXPECT_GE(fill_volume(2, "/0") / kBlockSize, empty_space_.block_count - kUnusableBlockCount);
+  expect_all_space_available(2, "/0");
 }
 
 }  // namespace

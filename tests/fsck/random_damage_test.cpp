@@ -10,11 +10,11 @@
 namespace rollfs {
 namespace {
 
-Result<> repair_and_verify(SampleVolume& volume, bool verifies_files) {
+Result<> repair_and_verify(SampleVolume& volume) {
   const RepairReport report = TRY(volume.repair());
-  Result<> result = verifies_files ? volume.verify_undamaged_files() : Result<>();
+  Result<> result = volume.verify_undamaged_files();
   if (result) {
-    result = volume.verify_usable(/*may_have_overwritten_data=*/!verifies_files);
+    result = volume.verify_usable();
   }
   return result ? result : add_context(result.error(), report.to_string());
 }
@@ -28,13 +28,12 @@ Result<> repair_before_mounting(SampleVolume& volume, uint64_t seed) {
     interrupt_repair(volume.get_cluster(),
                      1 + volume.get_cluster().get_simulator().get_random().generate_below(60));
   }
-  return repair_and_verify(volume, /*verifies_files=*/true);
+  return repair_and_verify(volume);
 }
 
-// A node that writes by valid but wrong metadata, such as a stale bitmap, can overwrite any file.
 Result<> repair_after_mounting(SampleVolume& volume, uint64_t /*seed*/) {
   TRY(volume.use_damaged_volume());
-  return repair_and_verify(volume, volume.get_damage().is_detectable);
+  return repair_and_verify(volume);
 }
 
 void run_seeds(Result<> (*run_scenario)(SampleVolume&, uint64_t)) {

@@ -36,6 +36,14 @@ class RepeatedFailureTest : public testing::TestWithParam<PartialFailure> {
 
   bool has_all_members() { return cluster.get_view(kObserver).get_member_ids() == initial_ids; }
 
+  // Follows failures that have evicted nobody, and of which the first began 13.635 s ago.
+  void expect_eviction_after_outage() {
+    set_failed(3, true);
+    cluster.run_for(6500ms);
+    EXPECT_TRUE(has_all_members());
+    EXPECT_TRUE(cluster.wait_for_members({0, 1, 2, 4}, 5800ms));
+  }
+
   // Returns the number of failures up to the first eviction, or 0 if 40 evict nobody.
   int count_failures_until_eviction(size_t index, Duration failure_duration,
                                     Duration working_duration) {
@@ -61,10 +69,18 @@ TEST_P(RepeatedFailureTest, FailureRightAfterAnotherIsRecoveredWithin26SecondsOf
   cluster.run_for(13500ms);
   cluster.get_disk().set_disk_lost(false, cluster.get_node(2).host);
   cluster.run_for(135ms);
-  set_failed(3, true);
-  cluster.run_for(6500ms);
-  EXPECT_TRUE(has_all_members());
-  EXPECT_TRUE(cluster.wait_for_members({0, 1, 2, 4}, 5800ms));
+  expect_eviction_after_outage();
+}
+
+// One link cannot fail for as long without an eviction.
+TEST_P(RepeatedFailureTest, FailureRightAfterLinkRepairsIsRecoveredWithin26SecondsOfTheFirst) {
+  for (const size_t index : {2, 4}) {
+    cluster.set_isolated(index, true);
+    cluster.run_for(6s);
+    cluster.set_isolated(index, false);
+    cluster.run_for(index == 2 ? 1500ms : 135ms);
+  }
+  expect_eviction_after_outage();
 }
 
 TEST_P(RepeatedFailureTest, FailureAfterTimeToDrainHasItsWholeTimeout) {

@@ -16,6 +16,14 @@ bool run_seed(uint64_t seed) {
   return probes.get_count("history.object_undecided") == 0;
 }
 
+// About one seed in 150 is undecided. The next seed of the same variant replaces it.
+void expect_decided_replacements(const std::vector<uint64_t>& undecided_seeds) {
+  EXPECT_LE(undecided_seeds.size(), 3);
+  for (const uint64_t seed : undecided_seeds) {
+    EXPECT_TRUE(run_seed(seed + 64) || run_seed(seed + 128)) << "undecided after seed " << seed;
+  }
+}
+
 TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   const SeedSelection selection(1, 36);
   std::vector<uint64_t> undecided_seeds;
@@ -26,11 +34,7 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
   }
   print_probe_counts();
   if (selection.is_default()) {
-    // About one seed in 150 is undecided. The next seed of the same variant replaces it.
-    EXPECT_LE(undecided_seeds.size(), 3);
-    for (const uint64_t seed : undecided_seeds) {
-      EXPECT_TRUE(run_seed(seed + 64) || run_seed(seed + 128)) << "undecided after seed " << seed;
-    }
+    expect_decided_replacements(undecided_seeds);
     // One seed in 64 extends a slot table.
     for (uint64_t seed = 71; seed < 512 && !get_probe_counts().contains("fs.slot_table_extended");
          seed += 64) {
@@ -51,7 +55,6 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
                                          "trigger.join",
                                          "trigger.leave",
                                          "trigger.full_log",
-                                         "history.operation_may_be_lost",
                                          "fs.interrupted_call_finished",
                                          "fs.interrupted_call_repeated",
                                          "frontend.request_repeated",
@@ -98,9 +101,13 @@ TEST(ClusterSimulationTest, KeepsItsPromisesWithFewSlotsAndMediumFaults) {
 }
 
 TEST(ClusterSimulationTest, KeepsItsPromisesDuringLiveUpgrades) {
+  std::vector<uint64_t> undecided_seeds;
   for (uint64_t seed = kFirstUpgradeSeed + 8; seed < kFirstUpgradeSeed + 32; ++seed) {
-    run_seed(seed);
+    if (!run_seed(seed)) {
+      undecided_seeds.push_back(seed);
+    }
   }
+  expect_decided_replacements(undecided_seeds);
   EXPECT_TRUE(get_probe_counts().contains("upgrade.completed"));
   EXPECT_TRUE(get_probe_counts().contains("upgrade.abandoned"));
 }

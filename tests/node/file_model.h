@@ -12,10 +12,6 @@ class FileModel {
  public:
   // Returns false if `operation` cannot have its recorded result in this state.
   bool apply_operation(const Operation& operation);
-  // Returns each state that the crash of `incarnation` can leave.
-  [[nodiscard]] std::vector<FileModel> list_crash_states(IncarnationIndex /*incarnation*/) const {
-    return {*this};
-  }
 
   [[nodiscard]] std::string to_string() const;
   auto operator<=>(const FileModel&) const = default;

@@ -30,8 +30,8 @@ Duration Operation::get_effect_deadline() const {
 std::string Operation::to_string() const {
   constexpr auto kNames = std::to_array<std::string_view>(
       {"lookup", "list_entry", "create", "open_or_create", "link", "unlink", "remove_directory",
-       "rename", "observe_unlinked", "persist_file", "write", "append", "truncate", "change_range",
-       "read", "get_size", "synchronize", "other", "crash"});
+       "rename", "observe_unlinked", "write", "append", "truncate", "change_range", "read",
+       "get_size", "synchronize", "other"});
   std::string text =
       fmt::format("[{} us, {} us] incarnation {}: {}", invocation_time / 1us, response_time / 1us,
                   incarnation, kNames.at(static_cast<size_t>(kind)));

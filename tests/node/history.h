@@ -53,7 +53,6 @@ enum class OperationKind : uint8_t {
   kRemoveDirectory,  // key
   kRename,           // key, target_key, rename_mode
   kObserveUnlinked,  // token: a result implied that the file had no link.
-  kPersistFile,      // token: a write returned, so the file is durable if it has a link.
   // On the data of the file `token`.
   kWrite,        // offset, size, pool_offset
   kAppend,       // size, pool_offset
@@ -64,7 +63,6 @@ enum class OperationKind : uint8_t {
   // On everything that the incarnation has changed.
   kSynchronize,
   kOther,  // Has no effect in the models.
-  kCrash,  // Added by the checker.
 };
 
 struct Operation {
@@ -82,6 +80,7 @@ struct Operation {
   bool may_be_forwarded = false;
   bool zeroes_data = false;
   bool extends_file = false;
+  bool changes_permissions = false;  // With kOther.
 
   // If the outcome is unknown, the operation took effect completely or not at all.
   bool is_outcome_known = false;
@@ -97,8 +96,6 @@ struct Operation {
   Duration invocation_time{};
   Duration response_time{};
   bool spans_rejoin = false;  // Its own node was evicted during the call.
-  // Set by the checker: a crash of the incarnation may undo the operation.
-  bool may_be_lost = false;
 
   [[nodiscard]] bool is_data_operation() const {
     return kind >= OperationKind::kWrite && kind <= OperationKind::kGetSize;
@@ -122,12 +119,8 @@ class OperationHistory {
   void record_observation(const Operation& first, Operation observation);
   // Adds a read that holds at some moment between two past times.
   void record_past_read(Operation read, Duration earliest_time, Duration latest_time);
-  void record_clean_stop(IncarnationIndex incarnation) { clean_incarnations_.insert(incarnation); }
 
   [[nodiscard]] const std::deque<Operation>& get_operations() const { return operations_; }
-  [[nodiscard]] bool has_stopped_cleanly(IncarnationIndex incarnation) const {
-    return clean_incarnations_.contains(incarnation);
-  }
   [[nodiscard]] uint32_t compute_digest() const;
 
  private:
@@ -135,7 +128,6 @@ class OperationHistory {
 
   const Simulator& simulator_;
   std::deque<Operation> operations_;
-  std::set<IncarnationIndex> clean_incarnations_;
   std::vector<Duration> event_times_;
 };
 

@@ -26,10 +26,7 @@ class LinearizationSearch {
  public:
   explicit LinearizationSearch(std::vector<Operation> operations)
       : operations_(std::move(operations)) {
-    // A crash shares the response index of the last call of its incarnation, and follows it.
-    std::ranges::sort(operations_, {}, [](const Operation& operation) {
-      return std::pair(operation.response_index, operation.kind);
-    });
+    std::ranges::sort(operations_, {}, &Operation::response_index);
   }
 
   Result<> run() {
@@ -87,27 +84,18 @@ class LinearizationSearch {
         results.insert(current);
       }
       for (const size_t index : pending_) {
-        if (can_linearize(current, index)) {
-          push_successors(current, index, stack);
+        if (!current.linearized.contains(index)) {
+          push_successor(current, index, stack);
         }
       }
     }
     return results;
   }
 
-  // No operation of an incarnation follows its crash.
-  [[nodiscard]] bool can_linearize(const Configuration& configuration, size_t index) const {
-    return !configuration.linearized.contains(index) &&
-           std::ranges::none_of(configuration.linearized, [&](size_t other) {
-             return operations_[other].kind == kCrash &&
-                    operations_[other].incarnation == operations_[index].incarnation;
-           });
-  }
-
   // Postponing a read that already matches gains nothing, and would multiply the orders.
   void linearize_matching_reads(Configuration& configuration) const {
     for (const size_t index : pending_) {
-      if (operations_[index].is_read_only() && can_linearize(configuration, index)) {
+      if (operations_[index].is_read_only() && !configuration.linearized.contains(index)) {
         Model state = configuration.state;
         if (state.apply_operation(operations_[index]) && state == configuration.state) {
           configuration.linearized.insert(index);
@@ -116,15 +104,10 @@ class LinearizationSearch {
     }
   }
 
-  void push_successors(Configuration successor, size_t index,
-                       std::vector<Configuration>& stack) const {
-    const Operation& operation = operations_[index];
+  void push_successor(Configuration successor, size_t index,
+                      std::vector<Configuration>& stack) const {
     successor.linearized.insert(index);
-    if (operation.kind == kCrash) {
-      for (Model& state : successor.state.list_crash_states(operation.incarnation)) {
-        stack.push_back({successor.linearized, std::move(state)});
-      }
-    } else if (successor.state.apply_operation(operation)) {
+    if (successor.state.apply_operation(operations_[index])) {
       stack.push_back(std::move(successor));
     }
   }
@@ -153,35 +136,6 @@ class LinearizationSearch {
   boost::container::flat_set<size_t> pending_;
 };
 
-struct IncarnationSummary {
-  uint64_t last_synchronization_index = 0;  // The invocation of the last successful one.
-  // Nothing is lost before the last answered call starts, and nothing happens after the last call.
-  Operation crash{.kind = kCrash, .is_outcome_known = true, .response_index = 0};
-};
-
-std::map<IncarnationIndex, IncarnationSummary> summarize_incarnations(
-    const OperationHistory& history) {
-  std::map<IncarnationIndex, IncarnationSummary> summaries;
-  for (const Operation& operation : history.get_operations()) {
-    CHECK(operation.response_index != Operation::kPending);
-    IncarnationSummary& summary = summaries[operation.incarnation];
-    Operation& crash = summary.crash;
-    crash.incarnation = operation.incarnation;
-    if (operation.response_index > crash.response_index) {
-      crash.response_index = operation.response_index;
-      crash.response_time = operation.response_time;
-    }
-    if (operation.is_outcome_known && operation.invocation_index > crash.invocation_index) {
-      crash.invocation_index = operation.invocation_index;
-      crash.invocation_time = operation.invocation_time;
-    }
-    if (operation.kind == kSynchronize && operation.has_succeeded()) {
-      summary.last_synchronization_index = operation.invocation_index;
-    }
-  }
-  return summaries;
-}
-
 bool is_modeled(const Operation& operation) {
   return operation.kind < kSynchronize && operation.error_code != ENOSPC &&
          operation.error_code != EOPNOTSUPP &&
@@ -198,33 +152,10 @@ void postpone_response(Operation& operation, const OperationHistory& history) {
   }
 }
 
-bool may_be_lost(const Operation& operation, const IncarnationSummary& summary) {
-  if (operation.is_read_only() || operation.response_index < summary.last_synchronization_index) {
-    return false;
-  }
-  return !operation.is_data_operation() && operation.kind != kRename;
-}
-
 template <typename Model>
-Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::string_view subject,
-                       const std::map<IncarnationIndex, IncarnationSummary>& summaries) {
+Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects,
+                       std::string_view subject) {
   for (auto& [object, operations] : objects) {
-    std::set<IncarnationIndex> crashed;
-    for (const Operation& operation : operations) {
-      if (operation.may_be_lost) {
-        count_probe("history.operation_may_be_lost");
-        crashed.insert(operation.incarnation);
-      }
-    }
-    for (const IncarnationIndex incarnation : crashed) {
-      Operation crash = summaries.at(incarnation).crash;
-      for (const Operation& operation : operations) {
-        if (operation.incarnation == incarnation) {  // Its response may have been postponed.
-          crash.response_index = std::max(crash.response_index, operation.response_index);
-        }
-      }
-      operations.push_back(crash);
-    }
     const Result<> result = LinearizationSearch<Model>(std::move(operations)).run();
     if (!result && result.error().code == E2BIG) {
       count_probe("history.object_undecided");
@@ -239,13 +170,11 @@ Result<> check_objects(std::map<uint32_t, std::vector<Operation>> objects, std::
 }  // namespace
 
 Result<> check_history(const OperationHistory& history) {
-  const auto summaries = summarize_incarnations(history);
   std::map<uint32_t, std::vector<Operation>> partitions;
   std::map<uint32_t, std::vector<Operation>> files;
   for (Operation operation : history.get_operations()) {
+    CHECK(operation.response_index != Operation::kPending);
     if (is_modeled(operation)) {
-      operation.may_be_lost = !history.has_stopped_cleanly(operation.incarnation) &&
-                              may_be_lost(operation, summaries.at(operation.incarnation));
       if (operation.get_effect_deadline() > operation.response_time) {
         postpone_response(operation, history);
       }
@@ -253,8 +182,8 @@ Result<> check_history(const OperationHistory& history) {
           .push_back(operation);
     }
   }
-  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition", summaries));
-  return check_objects<FileModel>(std::move(files), "file", summaries);
+  TRY(check_objects<NamespaceModel>(std::move(partitions), "partition"));
+  return check_objects<FileModel>(std::move(files), "file");
 }
 
 }  // namespace rollfs

@@ -6,9 +6,8 @@
 namespace rollfs {
 
 // Checks each partition of the namespace against NamespaceModel and each file against FileModel.
-// An incarnation that did not stop cleanly has crashed. It may lose its namespace changes other
-// than renames that no synchronization followed. An operation with an unknown outcome may have had
-// no effect.
+// A crash loses no change that has returned or has been observed. An operation with an unknown
+// outcome may have had no effect.
 //
 // An object whose search has too many states is checked only up to that point, and is counted
 // by the probe "history.object_undecided".

@@ -51,7 +51,6 @@ Operation make_read(uint64_t first_pool_offset, uint64_t second_pool_offset) {
 
 Operation make_read(uint64_t pool_offset) { return make_read(pool_offset, pool_offset); }
 
-// The writer crashes at the end of its operations, unless a test records its clean stop.
 class HistoryCheckerTest : public testing::Test {
  protected:
   Operation& invoke_call(IncarnationIndex incarnation, Operation operation) {
@@ -151,68 +150,20 @@ TEST_F(HistoryCheckerTest, AcceptsInterruptedForwardedWriteUntilTheLeaseEnds) {
   EXPECT_FALSE(accepts_calls({make_read(1), make_read(2)}));
 }
 
-TEST_F(HistoryCheckerTest, AcceptsLossOfSuffixOnly) {
+TEST_F(HistoryCheckerTest, RejectsLossOfReturnedCreationAndRemoval) {
   add_call(kWriter, make_create(kName, kFile));
   add_call(kWriter, make_create(kOtherName, kOtherFile));
-  EXPECT_TRUE(accepts_calls({make_lookup(kName, kNoFile), make_lookup(kOtherName, kNoFile)}));
+  add_call(kWriter, {.kind = kUnlink, .key = kOtherName});
   EXPECT_TRUE(accepts_calls({make_lookup(kName, kFile), make_lookup(kOtherName, kNoFile)}));
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile), make_lookup(kOtherName, kOtherFile)}));
-}
-
-TEST_F(HistoryCheckerTest, RejectsLossOfObservedChange) {
-  add_call(kWriter, make_create(kName, kFile));
-  add_call(kReader, make_lookup(kName, kFile));
-  add_call(kWriter, make_create(kOtherName, kOtherFile));
-  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kNoFile)}));
   EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile)}));
+  EXPECT_FALSE(accepts_calls({make_lookup(kOtherName, kOtherFile)}));
 }
 
-TEST_F(HistoryCheckerTest, AcceptsLossOfChangesThatCancelAfterAnObservedOne) {
-  add_call(kReader, make_create(kName, kOtherFile));
-  add_call(kReader, {.kind = kSynchronize});
-  add_call(kWriter, {.kind = kUnlink, .key = kName});
-  add_call(kWriter, make_create(kName, kFile));
-  add_call(kWriter, {.kind = kLink, .key = kOtherName, .token = kFile, .result_token = kFile});
-  add_call(kWriter, {.kind = kUnlink, .key = kName});
-  add_call(kReader, make_lookup(kName, kNoFile));
-  add_call(kWriter, make_lookup({kRoot, 2}, kNoFile));  // The crash follows the observation.
-  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kFile)}));
-  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kNoFile)}));
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kFile)}));
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kOtherFile)}));
-}
-
-TEST_F(HistoryCheckerTest, RejectsLossThatStartsBetweenObservedChangesThatCancel) {
-  constexpr EntryKey kThirdName{kRoot, 2};
-  add_call(kWriter, make_create(kName, kFile));
-  add_call(kWriter, make_create(kOtherName, kOtherFile));
-  add_call(kWriter, make_create(kThirdName, kDirectory));
-  add_call(kWriter, {.kind = kUnlink, .key = kName});
-  add_call(kReader, make_lookup(kName, kNoFile));
-  add_call(kWriter, make_lookup(kName, kNoFile));  // The crash follows the observation.
-  EXPECT_TRUE(accepts_calls({make_lookup(kOtherName, kNoFile), make_lookup(kThirdName, kNoFile)}));
-  EXPECT_TRUE(
-      accepts_calls({make_lookup(kOtherName, kOtherFile), make_lookup(kThirdName, kDirectory)}));
-  EXPECT_FALSE(
-      accepts_calls({make_lookup(kOtherName, kOtherFile), make_lookup(kThirdName, kNoFile)}));
-}
-
-TEST_F(HistoryCheckerTest, RejectsLossAfterSynchronization) {
-  add_call(kWriter, make_create(kName, kFile));
-  add_call(kWriter, {.kind = kSynchronize});
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile)}));
-}
-
-TEST_F(HistoryCheckerTest, RejectsLossAfterCleanStop) {
-  add_call(kWriter, make_create(kName, kFile));
-  history_.record_clean_stop(kWriter);
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile)}));
-}
-
-TEST_F(HistoryCheckerTest, RejectsLossOfWrittenFile) {
-  add_call(kWriter, make_create(kName, kFile));
-  add_call(kWriter, {.kind = kPersistFile, .token = kFile});
-  EXPECT_FALSE(accepts_calls({make_lookup(kName, kNoFile)}));
+TEST_F(HistoryCheckerTest, RejectsLossOfInterruptedCreationOnceItIsObserved) {
+  add_interrupted_call(kWriter, make_create(kName, kFile));
+  EXPECT_TRUE(accepts_calls({make_lookup(kName, kNoFile)}));
+  EXPECT_TRUE(accepts_calls({make_lookup(kName, kFile)}));
+  EXPECT_FALSE(accepts_calls({make_lookup(kName, kFile), make_lookup(kName, kNoFile)}));
 }
 
 TEST_F(HistoryCheckerTest, RejectsLossOfRename) {

@@ -87,11 +87,7 @@ Task<> LoadedNode::run_node() {
     co_await stop_requested_.wait();
   }
 
-  const auto incarnation =
-      first_incarnation_ + static_cast<IncarnationIndex>(node_.get_mount().get_detach_count());
-  if (const Result<> result = co_await node_.run_stop(); result) {
-    workload_.history.record_clean_stop(incarnation);
-  } else {
+  if (const Result<> result = co_await node_.run_stop(); !result) {
     record_error(result.error(), /*is_stop=*/true);
   }
 }

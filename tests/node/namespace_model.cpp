@@ -114,17 +114,10 @@ bool NamespaceModel::apply_operation(const Operation& operation) {
   if (!operation.is_outcome_known || operation.error_code == 0) {
     return errors.empty() && apply_success(operation);
   }
-  // Any other failure need not have read the entry.
-  if (operation.kind == kLookup || operation.kind == kUnlink ||
-      operation.kind == kRemoveDirectory ||
-      (operation.kind == kCreate && operation.error_code == EEXIST)) {
-    observe_entry(operation.key, operation.incarnation);
-  }
   return std::ranges::count(errors, operation.error_code) > 0;
 }
 
 bool NamespaceModel::apply_success(const Operation& operation) {
-  observe_entry(operation.key, operation.incarnation);
   const FileToken existing = get_entry(operation.key);
   switch (operation.kind) {
     case kLookup:
@@ -138,77 +131,30 @@ bool NamespaceModel::apply_success(const Operation& operation) {
       [[fallthrough]];
     case kCreate:
     case kLink:
-      change_entry(operation, operation.key, operation.token);
+      set_entry(operation.key, operation.token);
       return !operation.is_outcome_known || operation.result_token == operation.token;
     case kUnlink:
     case kRemoveDirectory:
-      change_entry(operation, operation.key, kNoFile);
+      set_entry(operation.key, kNoFile);
       return true;
     case kRename:
       apply_rename(operation);
       return true;
     case kObserveUnlinked:
       return !is_linked(operation.token);
-    case kPersistFile:
-      if (is_linked(operation.token)) {
-        commit_changes(operation.incarnation);
-      }
-      return true;
     default:
       return false;
   }
 }
 
 void NamespaceModel::apply_rename(const Operation& operation) {
-  observe_entry(operation.target_key, operation.incarnation);
   const FileToken source = get_entry(operation.key);
   const FileToken target = get_entry(operation.target_key);
   if (source != target) {
     const bool is_exchanging = operation.rename_mode == RenameMode::kExchange;
-    change_entry(operation, operation.key, is_exchanging ? target : kNoFile);
-    change_entry(operation, operation.target_key, source, /*may_start_loss=*/false);
+    set_entry(operation.key, is_exchanging ? target : kNoFile);
+    set_entry(operation.target_key, source);
   }
-}
-
-// The observed value is final, so a loss can start only at a point at which the entry had it. The
-// changes before the first such point are durable.
-void NamespaceModel::observe_entry(EntryKey key, IncarnationIndex observer) {
-  const auto first = std::ranges::find(undoable_changes_, key, &UndoableChange::key);
-  if (first == undoable_changes_.end() || first->incarnation == observer) {
-    return;
-  }
-  const IncarnationIndex writer = first->incarnation;
-  FileToken token = first->previous_token;
-  bool may_start_loss = false;
-  bool is_undoable = false;
-  for (UndoableChange change : std::exchange(undoable_changes_, {})) {
-    if (change.incarnation != writer) {
-      undoable_changes_.push_back(change);
-      continue;
-    }
-    may_start_loss |= change.may_start_loss && token == get_entry(key);
-    is_undoable |= may_start_loss;
-    if (change.key == key) {
-      token = change.token;
-    } else if (is_undoable) {
-      change.may_start_loss = std::exchange(may_start_loss, false);
-      undoable_changes_.push_back(change);
-    }
-  }
-}
-
-void NamespaceModel::change_entry(const Operation& operation, EntryKey key, FileToken token,
-                                  bool may_start_loss) {
-  if (operation.may_be_lost) {
-    undoable_changes_.push_back({.incarnation = operation.incarnation,
-                                 .key = key,
-                                 .previous_token = get_entry(key),
-                                 .token = token,
-                                 .may_start_loss = may_start_loss});
-  } else {
-    commit_changes(operation.incarnation);
-  }
-  set_entry(key, token);
 }
 
 void NamespaceModel::set_entry(EntryKey key, FileToken token) {
@@ -219,34 +165,12 @@ void NamespaceModel::set_entry(EntryKey key, FileToken token) {
   }
 }
 
-void NamespaceModel::commit_changes(IncarnationIndex incarnation) {
-  std::erase_if(undoable_changes_,
-                [&](const auto& change) { return change.incarnation == incarnation; });
-}
-
-std::vector<NamespaceModel> NamespaceModel::list_crash_states(IncarnationIndex incarnation) const {
-  NamespaceModel state = *this;
-  state.commit_changes(incarnation);
-  std::vector<NamespaceModel> states = {state};
-  for (size_t index = undoable_changes_.size(); index-- > 0;) {
-    const UndoableChange& change = undoable_changes_[index];
-    if (change.incarnation != incarnation) {
-      continue;
-    }
-    state.set_entry(change.key, change.previous_token);
-    if (change.may_start_loss) {
-      states.push_back(state);
-    }
-  }
-  return states;
-}
-
 std::string NamespaceModel::to_string() const {
   std::string text;
   for (const auto& [key, token] : entries_) {
     text += fmt::format("{:x}/{}={:x} ", key.directory, key.name_index, token);
   }
-  return text + fmt::format("({} undoable changes)", undoable_changes_.size());
+  return text;
 }
 
 }  // namespace rollfs

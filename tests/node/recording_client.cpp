@@ -11,6 +11,9 @@ namespace {
 
 using enum OperationKind;
 
+// For this long, a server can tell the sender of a forwarded write its outcome.
+constexpr Duration kReceiptLifetime = 25s;
+
 std::string get_symlink_target(FileToken token) {
   return fmt::format("{:x<{}}", token, 1 + (token * 131 % kMaxSymlinkLength));
 }
@@ -18,6 +21,12 @@ std::string get_symlink_target(FileToken token) {
 bool may_need_space(OperationKind kind) {
   return kind == kCreate || kind == kOpenOrCreate || kind == kLink || kind == kRename ||
          kind == kWrite || kind == kAppend || kind == kTruncate || kind == kChangeRange;
+}
+
+// Under a snapshot, these need a copy of an inode.
+bool may_need_copy(const Operation& operation) {
+  return may_need_space(operation.kind) || operation.kind == kUnlink ||
+         operation.kind == kRemoveDirectory || operation.changes_permissions;
 }
 
 // True in the cases in which no record can show whether `operation` has taken effect.
@@ -28,7 +37,8 @@ bool may_have_unknown_outcome(const Workload& workload, const Operation& operati
     case kErrorReplayUnknown:
       return workload.starts_with_format_1 || workload.may_have_disk_errors;
     case kErrorForwardingUnknown:
-      return true;
+      return workload.starts_with_format_1 || workload.may_have_disk_errors ||
+             workload.simulator.get_elapsed_time() - operation.invocation_time >= kReceiptLifetime;
     default:
       return code == EIO && workload.may_have_disk_errors;
   }
@@ -55,6 +65,8 @@ Task<Result<T>> RecordingClient::record_call(Operation& operation, Task<Result<T
             ? first_incarnation_ + static_cast<IncarnationIndex>(mount_.get_reply_detach_count())
             : get_incarnation();
   });
+  const bool had_snapshot = workload_.may_have_snapshot();
+  const size_t snapshot_count = workload_.snapshots.size();
   Result<T> result = co_await call;
   has_returned = true;
   operation.spans_rejoin = incarnation_of_handles_ != get_incarnation();
@@ -63,25 +75,26 @@ Task<Result<T>> RecordingClient::record_call(Operation& operation, Task<Result<T
   } else if (!operation.spans_rejoin ||
              (result.error().code != ESTALE && result.error().code != EIO)) {
     // Otherwise the rejoin has invalidated a reference, which check_handle() verifies.
-    record_error(operation, result.error());
+    record_error(operation, result.error(),
+                 had_snapshot || workload_.snapshots.size() != snapshot_count);
   }
   co_return result;
 }
 
-void RecordingClient::record_error(Operation& operation, const Error& error) {
+void RecordingClient::record_error(Operation& operation, const Error& error,
+                                   bool may_overlap_snapshot) {
   if (may_have_unknown_outcome(workload_, operation, error.code)) {
     return;
   }
   operation.is_outcome_known = true;
   // For the model, either is a refusal without an effect.
   operation.error_code = error.code == EDQUOT ? ENOSPC : error.code;
-  // Only a full slot table can refuse a write to preallocated blocks. Under a snapshot, every
-  // change can need space.
+  // Only a full slot table can refuse a write to preallocated blocks.
   const bool is_reserved = operation.kind == kWrite && operation.token == kPreallocatedFile &&
                            workload_.orphan_batch_size == 0;
-  const bool is_read = std::set{kLookup, kListEntry, kRead, kGetSize}.contains(operation.kind);
-  if (workload_.may_lack_space(error.code) && !is_read &&
-      (workload_.has_snapshots || (may_need_space(operation.kind) && !is_reserved))) {
+  const bool needs_copy = error.code == ENOSPC && may_overlap_snapshot && may_need_copy(operation);
+  if (workload_.may_lack_space(error.code) &&
+      (needs_copy || (may_need_space(operation.kind) && !is_reserved))) {
     count_probe("workload.out_of_space");
     return;
   }
@@ -220,14 +233,10 @@ Task<> RecordingClient::write_data(Handle file, std::optional<uint64_t> offset, 
                                             .offset = offset.value_or(0),
                                             .size = size,
                                             .pool_offset = pool_offset});
-  const Result<> result = co_await record_call(
+  std::ignore = co_await record_call(
       operation,
       mount_.write(file.id, operation.offset, get_data_pool().subspan(pool_offset, size),
                    {.is_append = !offset, .was_forwarded = &operation.may_be_forwarded}));
-  if (result && !is_permanent(file.token)) {
-    workload_.history.record_observation(
-        operation, {.kind = kPersistFile, .partition = file.partition, .token = file.token});
-  }
 }
 
 Task<> RecordingClient::truncate_file(Handle file, uint64_t size) {
@@ -290,7 +299,8 @@ Task<uint64_t> RecordingClient::read_attributes(Handle file) {
 }
 
 Task<> RecordingClient::change_permissions(Handle file, uint32_t permissions) {
-  Operation& operation = record_invocation({.kind = kOther, .token = file.token});
+  Operation& operation =
+      record_invocation({.kind = kOther, .token = file.token, .changes_permissions = true});
   const auto attributes =
       co_await record_call(operation, mount_.set_attributes(file.id, {.permissions = permissions}));
   if (attributes) {

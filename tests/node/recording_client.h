@@ -68,7 +68,7 @@ class RecordingClient {
   Operation& record_invocation(Operation operation);
   template <typename T>
   Task<Result<T>> record_call(Operation& operation, Task<Result<T>> call);
-  void record_error(Operation& operation, const Error& error);
+  void record_error(Operation& operation, const Error& error, bool may_overlap_snapshot);
   Task<std::optional<Handle>> record_entry_call(Operation operation, Task<Result<Entry>> call);
   void check_identity(const Operation& operation, const Handle& file, const Attributes& attributes);
   [[nodiscard]] std::string get_text(const EntryName& name) const {

@@ -187,6 +187,23 @@ TEST(IsolationTest, StallsTheOtherNodesForAtMost11Seconds) {
   }
 }
 
+// A longer pause exceeds the bound: see known_issues/stall_across_disk_pause.py.
+TEST(DiskStallTest, IsolationAcrossAPauseOfTheWholeDiskStaysWithinTheBound) {
+  constexpr Duration kPauseDuration = 18s;
+  for (uint64_t seed = 0; seed < 44; ++seed) {
+    SimulatedCluster cluster({.node_count = 4, .seed = seed + 1});
+    ASSERT_OK(cluster.start_all_nodes());
+    const size_t victim_index = seed % 2;  // Node 0 coordinates.
+    ASSERT_OK(cluster.get_node(victim_index).write_file("/file", "data"));
+    const Duration start_time = cluster.get_simulator().get_elapsed_time();
+    cluster.set_node_isolated(victim_index, true);
+    cluster.advance_clock(seed / 2 * 500ms);
+    cluster.get_disk().pause_commands(kPauseDuration);
+    EXPECT_EQ(cluster.get_node(2).read_file("/file"), "data");
+    EXPECT_LE((cluster.get_simulator().get_elapsed_time() - start_time) / 1ms, 30'000) << seed;
+  }
+}
+
 // The pause holds the last heartbeats of the victim, which then complete long after their issue.
 TEST(DiskStallTest, KillDuringAPauseOfTheWholeDiskAddsNoLease) {
   for (uint64_t seed = 1; seed <= 27; ++seed) {

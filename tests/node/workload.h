@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 
 #include "node/history.h"
@@ -78,6 +79,11 @@ class Workload {
   [[nodiscard]] bool may_lack_space(int error_code) const {
     return (error_code == ENOSPC && may_run_out_of_space) ||
            (error_code == EDQUOT && may_exceed_quota);
+  }
+
+  [[nodiscard]] bool may_have_snapshot() const {
+    return std::ranges::any_of(snapshots,
+                               [](const auto& entry) { return !entry.second.is_destroyed; });
   }
 
   void report_violation(std::string text);

@@ -11,7 +11,8 @@ import time
 from fault_cluster import Cluster, exit_with_verdict, get_time, read_file, write_file
 
 
-def main() -> int:
+def main(pause_start: int = 6, pause_duration: int = 25) -> int:
+    """By default, the pause starts just before the eviction."""
     with Cluster(3) as cluster:
         write_file(cluster.get_path(2, "file"), b"data")
         cluster.control_node(2, "isolate")
@@ -22,9 +23,9 @@ def main() -> int:
             get_time(),
         )
         reader.start()
-        time.sleep(6)  # Just before the eviction.
+        time.sleep(pause_start)
         if "--control" not in sys.argv:
-            cluster.inject_fault("pause-disk", "--duration", "25s")
+            cluster.inject_fault("pause-disk", "--duration", f"{pause_duration}s")
         reader.join(120)
         duration = get_time() - start
         cluster.inject_fault("heal")

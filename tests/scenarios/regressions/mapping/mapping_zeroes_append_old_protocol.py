@@ -2,7 +2,7 @@
 
 Both nodes run the given binary at protocol 1.2, as before `upgrade finalize`. Node 0 maps the
 header of a log. Node 1 appends to the same page and calls fsync. Node 0 then stores to the header,
-calls msync, stores again and calls stat. No calls overlap. The control stays at protocol 1.2.
+calls msync, stores again and calls stat. No calls overlap. The control stays at protocol 1.3.
 """
 
 import mmap

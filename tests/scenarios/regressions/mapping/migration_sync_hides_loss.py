@@ -1,45 +1,22 @@
-"""`tune -o nowriteback && sync MOUNTPOINT` fails after an eviction has lost writeback data.
-The write itself may fail instead.
---control restores the disk path without the eviction.
+"""`sync FILE` reports deferred changes that an eviction has lost before `tune` ended the deferral.
+
+--control omits the eviction.
 """
 
-import os
-import subprocess
 import sys
-from pathlib import Path
 
-from fault_cluster import ControlledCluster, exit_with_verdict, read_file, run_rollfs, write_file
-from uncommitted_changes import evict_node, start_call
+from deferred_loss import check_loss_reports, tune_node
+from fault_cluster import ControlledCluster, exit_with_verdict
+from uncommitted_changes import evict_node
 
 IS_CONTROL = "--control" in sys.argv
 
 
-def run_scenario() -> int:
-    with ControlledCluster(2) as cluster:
-        mountpoint = cluster.get_path(1)
-        cluster.wait_until_healthy()
-        run_rollfs("tune", mountpoint, "-o", "writeback")
-        os.mkdir(f"{mountpoint}/shots")
-        for index in range(3):  # Later files need no disk read.
-            write_file(f"{mountpoint}/shots/{index}", b"earlier")
-
-        cluster.control_node(1, "disconnect-disk")
-        write = start_call(Path(f"{mountpoint}/shots/frame").write_bytes, b"pixels")
-        if not IS_CONTROL:
-            evict_node(cluster, 1)
-        cluster.control_node(1, "reconnect-disk")
-        cluster.wait_until_healthy()
-
-        status = (
-            run_rollfs("tune", mountpoint, "-o", "nowriteback", check=False).returncode
-            or subprocess.run(["sync", mountpoint], check=False).returncode
-        )
-        status = write.exception() or status
-        path = cluster.get_path(0, "shots/frame")
-        content = read_file(path) if os.path.exists(path) else None
-    print(f"expected b'pixels' or a failure, actual {content!r} and status {status}")
-    return 0 if status or content == b"pixels" else 1
+def evict_and_tune(cluster: ControlledCluster) -> None:
+    if not IS_CONTROL:
+        evict_node(cluster, 1)
+    tune_node(cluster, "nowriteback,durability=write")
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_scenario)
+    exit_with_verdict(lambda: check_loss_reports(evict_and_tune, has_loss=not IS_CONTROL))

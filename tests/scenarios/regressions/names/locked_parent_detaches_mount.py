@@ -40,13 +40,14 @@ def get_directory(connection: Connection) -> str:
     return connection.recv()
 
 
-def main() -> int:
+def main(removes_directory: bool = False) -> int:
     with Cluster(1) as inputs, Cluster(2) as cluster:
         write_file(inputs.get_path(0, "source"), b"x" * 8192)
         inputs.control_node(0, "stop")  # Empties the cache.
         inputs.control_node(0, "start")
         os.makedirs(cluster.get_path(0, "shots/old/cache"))
-        os.mkdir(cluster.get_path(0, "done"))
+        for name in ("done", "shots/empty"):
+            os.mkdir(cluster.get_path(0, name))
         write_file(cluster.get_path(1, "shots/log"), b"data")
         subprocess.run(
             ["mount", "-t", "tmpfs", "cache", cluster.get_path(1, "shots/old/cache")], check=True
@@ -65,6 +66,9 @@ def main() -> int:
         time.sleep(0.3)
         if "--control" not in sys.argv:
             callers.append(subprocess.Popen(["unlink", paths[1]]))
+            time.sleep(0.3)
+            if removes_directory:
+                callers.append(subprocess.Popen(["rmdir", cluster.get_path(1, "shots/empty")]))
         time.sleep(0.3)
         os.rename(cluster.get_path(0, "shots/old"), cluster.get_path(0, "done/new"))
         directories = [get_directory(connection)]

@@ -1,57 +1,48 @@
-"""fsync of a file fails after an eviction has undone its rename or its unlink.
+"""An eviction undoes no rename or unlink that returns, even with `-o writeback`.
 
-A node with `-o writeback` loses its disk, renames one open file and unlinks a second, is evicted
-and rejoins. --control calls fsync on the directory instead of the file.
-The rename or the unlink itself may fail instead.
+A node loses its disk, renames one open file, renames a second over a third and unlinks a fourth.
+It is evicted and rejoins. Each call must succeed and take effect, and so must the fsync of each
+file that still has a name. --control omits the eviction.
 """
 
-import errno
 import os
 import sys
-import time
+from collections.abc import Callable
 
-from fault_cluster import ControlledCluster, exit_with_verdict, write_file
-from uncommitted_changes import evict_node, start_call
+from fault_cluster import ControlledCluster, exit_with_verdict, read_file, write_file
+from uncommitted_changes import evict_node, get_error, start_call
 
-NAMES = ("renamed", "unlinked")
-
-
-def try_fsync(descriptor: int) -> bool:
-    try:
-        os.fsync(descriptor)
-    except OSError as error:
-        if error.errno != errno.EIO:
-            raise
-        return False
-    return True
+NAMES = ("renamed", "source", "replaced", "unlinked")
+EXPECTED_FILES = {"published": b"renamed", "replaced": b"source"}
 
 
-def main() -> int:
+def check_changes(run_trigger: Callable[[ControlledCluster, int], object]) -> int:
     with ControlledCluster(3, arguments=("-o", "writeback")) as cluster:
         statuses = cluster.wait_until_healthy()
         node = next(index for index in (1, 2) if not statuses[index]["is_coordinator"])
-        root, descriptors = cluster.get_path(node), {}
+        root, descriptors = cluster.get_path(node), []
         for name in NAMES:
-            write_file(f"{root}/{name}", b"frame")
-            path = root if "--control" in sys.argv else f"{root}/{name}"
-            descriptors[name] = os.open(path, os.O_RDONLY)
-        time.sleep(1.5)
+            write_file(f"{root}/{name}", name.encode())
+            descriptors.append(os.open(f"{root}/{name}", os.O_RDONLY))
         cluster.control_node(node, "disconnect-disk")
-        calls = {
-            "renamed": start_call(os.rename, f"{root}/renamed", f"{root}/published"),
-            "unlinked": start_call(os.unlink, f"{root}/unlinked"),
-        }
-        evict_node(cluster, node)
+        calls = [
+            start_call(get_error, os.rename, f"{root}/renamed", f"{root}/published"),
+            start_call(get_error, os.rename, f"{root}/source", f"{root}/replaced"),
+            start_call(get_error, os.unlink, f"{root}/unlinked"),
+        ]
+        if "--control" not in sys.argv:
+            run_trigger(cluster, node)
         cluster.control_node(node, "reconnect-disk")
+        errors = [call.result(100) for call in calls]
         cluster.wait_until_healthy()
-        removed_names = {name for name, call in calls.items() if not call.exception()}
-        undone_names = sorted(set(os.listdir(cluster.get_path(0))) & removed_names)
-        unreported_names = [name for name in undone_names if try_fsync(descriptors[name])]
-        for descriptor in descriptors.values():
+        errors += [get_error(os.fsync, descriptor) for descriptor in descriptors[:2]]
+        for descriptor in descriptors:
             os.close(descriptor)
-    print(f"undone changes whose fsync succeeded: expected=[] actual={unreported_names}")
-    return int(bool(unreported_names))
+        names = os.listdir(cluster.get_path(0))
+        files = {name: read_file(cluster.get_path(0, name)) for name in names}
+    print(f"expected {EXPECTED_FILES} and no error, actual {files} and {errors=}")
+    return int(files != EXPECTED_FILES or any(errors))
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: check_changes(evict_node))

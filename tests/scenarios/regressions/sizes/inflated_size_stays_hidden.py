@@ -13,6 +13,7 @@ from fault_cluster import (
     run_rollfs,
     write_file,
 )
+from inflated_size import inflate_size
 
 RECORD = b"x" * 1000
 
@@ -36,6 +37,12 @@ def main() -> int:
             write_file(remote_path, RECORD, "ab")
             return os.path.getsize(remote_path)
 
+        def expire_lease(is_crashing: bool = False) -> None:
+            with inflate_size(cluster, 1, descriptor):
+                if is_crashing:
+                    cluster.control_node(1, "crash")
+            cluster.wait_until_healthy()
+
         append_remotely()
         descriptor = os.open(f"{root}/log", os.O_RDWR)
         append_remotely()
@@ -44,18 +51,20 @@ def main() -> int:
         check_value("copy after the rollback", append_remotely(), count_copied_bytes(descriptor))
 
         append_remotely()
+        expire_lease()
         os.fchmod(descriptor, 0o600)
         check_value("copy after a chmod", append_remotely(), count_copied_bytes(descriptor))
         check_value("fstat", append_remotely(), os.fstat(descriptor).st_size)
         size = append_remotely()
+        expire_lease()
         os.pwritev(descriptor, [RECORD], 0, os.RWF_APPEND)
         check_value("copy after RWF_APPEND", size + len(RECORD), count_copied_bytes(descriptor))
 
         append_remotely()
-        cluster.control_node(1, "crash")
-        cluster.wait_until_healthy()
+        expire_lease(is_crashing=True)
         check_value("copy after a crash", append_remotely(), count_copied_bytes(descriptor))
 
+        expire_lease()
         for binary in (BINARY, os.environ["ROLLFS_1_2_1_BINARY"], BINARY):
             size = append_remotely()
             run_rollfs("upgrade", "node", root, "--binary", binary)
@@ -74,6 +83,7 @@ def main() -> int:
         append_remotely()
         appender = os.open(f"{root}/log", os.O_WRONLY | os.O_APPEND)
         append_remotely()
+        expire_lease()
         check_value("append under RLIMIT_FSIZE", len(RECORD), os.write(appender, RECORD))
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         os.close(appender)

@@ -1,6 +1,6 @@
 """Under protocol 1.2, a posix_fallocate of over 1 GiB keeps what another node writes meanwhile.
 
---control stays at protocol 1.2.
+--control stays at protocol 1.3.
 """
 
 import multiprocessing

@@ -1,4 +1,4 @@
-"""Under protocol 1.2, an append far below RLIMIT_FSIZE succeeds after a crash or an upgrade.
+"""An append far below RLIMIT_FSIZE succeeds after a crash or an upgrade with an inflated size.
 
 --control omits both. Python ignores the SIGXFSZ that ends other programs.
 """
@@ -7,10 +7,18 @@ import os
 import resource
 import sys
 
-from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import (
+    BINARY,
+    ControlledCluster,
+    exit_with_verdict,
+    read_file,
+    run_rollfs,
+    write_file,
+)
+from inflated_size import inflate_size
 
 
-def append_after_restart(cluster: ControlledCluster, event: str) -> str:
+def append_after_restart(cluster: ControlledCluster, event: str) -> bytes | str:
     def upgrade_node(binary: str) -> None:
         if event == "upgrade":
             command = ("upgrade", "node", cluster.get_path(0), "--binary", binary)
@@ -20,28 +28,28 @@ def append_after_restart(cluster: ControlledCluster, event: str) -> str:
     with open(cluster.get_path(0, event), "a+b", buffering=0) as log:
         log.write(b"first\n")
         upgrade_node(BINARY)
-        if event == "crash":
-            cluster.control_node(0, "crash")
-            cluster.wait_until_healthy()
-        os.fstat(log.fileno())
+        with inflate_size(cluster, 0, log.fileno()):
+            if event == "crash":
+                cluster.control_node(0, "crash")
+        cluster.wait_until_healthy()
+        upgrade_node(BINARY)
         try:
-            for _ in range(3):
-                write_file(cluster.get_path(1, event), b"remote\n", "ab")
-                os.pread(log.fileno(), 100, 0)
             log.write(b"second\n")
+            write_file(cluster.get_path(1, event), b"remote\n", "ab")
+            log.write(b"third\n")
         except OSError as error:
             return error.strerror
-    return "success"
+    return read_file(cluster.get_path(1, event))
 
 
 def main() -> int:
     events = ["none"] if "--control" in sys.argv else ["crash", "upgrade"]
-    with ControlledCluster(2, arguments=["--format", "1"]) as cluster:
-        run_rollfs("upgrade", "rollback", cluster.get_path(0))
+    expected = b"first\nsecond\nremote\nthird\n"
+    with ControlledCluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, resource.RLIM_INFINITY))
         results = {event: append_after_restart(cluster, event) for event in events}
-    print(f"appends: expected success, actual {results}")
-    return int(set(results.values()) != {"success"})
+    print(f"logs: {expected=}, actual {results}")
+    return int(set(results.values()) != {expected})
 
 
 if __name__ == "__main__":

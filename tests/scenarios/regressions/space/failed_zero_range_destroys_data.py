@@ -1,6 +1,6 @@
-"""Under protocol 1.2, FALLOC_FL_ZERO_RANGE keeps the blocks of a file, and its data if it fails.
+"""Under protocol 1.2, FALLOC_FL_ZERO_RANGE succeeds, and keeps the blocks of a file.
 
-Another node keeps appending to the full volume. --control stays at protocol 1.2.
+Another node keeps appending to the full volume. --control stays at protocol 1.3.
 """
 
 import contextlib
@@ -32,7 +32,7 @@ def zero_file(descriptor: int) -> int:
         error_number = ctypes.get_errno() if has_failed else 0
         data, allocated_size = os.pread(descriptor, 4, 0), os.fstat(descriptor).st_blocks * 512
         print(f"errno={error_number} data={data!r} allocated {allocated_size} of {FILE_SIZE}")
-        if allocated_size < FILE_SIZE or (has_failed and data != b"data"):
+        if allocated_size < FILE_SIZE or has_failed or data != bytes(4):
             return 1
     return 0
 

@@ -1,4 +1,4 @@
-"""An fallocate by an unprivileged user does not forbid the online rollback.
+"""An fallocate by an unprivileged user does not forbid the online rollback, and survives it.
 
 --control writes the 4 KiB instead.
 """
@@ -6,38 +6,35 @@
 import os
 import subprocess
 import sys
-import time
 
-from fault_cluster import Cluster, exit_with_verdict, get_time, run_rollfs
+from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs
 
 IS_CONTROL = "--control" in sys.argv
-USER_ID, TIMEOUT = 61001, 70
+USER_ID, SIZE = 61001, 4096
 
 
 def run_test() -> int:
     with Cluster(2, arguments=["--format", "1"]) as cluster:
+        assert cluster.wait_until_healthy()[0]["protocol_version"] == "1.3"
         os.chmod(cluster.get_path(0), 0o1777)
         path = cluster.get_path(1, "file")
         command = (
-            ["dd", "if=/dev/zero", f"of={path}", "bs=4096", "count=1"]
+            ["dd", "if=/dev/zero", f"of={path}", f"bs={SIZE}", "count=1"]
             if IS_CONTROL
-            else ["fallocate", "-l", "4096", path]
+            else ["fallocate", "-l", str(SIZE), path]
         )
         subprocess.run(
             command, user=USER_ID, group=USER_ID, check=True, capture_output=True, timeout=30
         )
-        os.unlink(path)
-        deadline = get_time() + TIMEOUT
-        while (
-            result := run_rollfs("upgrade", "rollback", cluster.get_path(0), check=False)
-        ).returncode and get_time() < deadline:
-            time.sleep(5)
-        version = cluster.wait_until_healthy()[0]["protocol_version"]
-    print(
-        "protocol after the rollback of an empty volume: expected 1.2, "
-        f"actual {version} {result.stderr.strip()!r}"
-    )
-    return int(version != "1.2")
+        result = run_rollfs("upgrade", "rollback", cluster.get_path(0), check=False)
+        if result.returncode:
+            print(f"rollback: expected success, actual {result.stderr.strip()!r}")
+            return 1
+        cluster.control_node(1, "stop")
+        cluster.control_node(1, "start", "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
+        actual = (read_file(path) == bytes(SIZE), os.stat(path).st_blocks * 512)
+    print(f"zeros and allocated size on release 1.2.1: expected (True, {SIZE}), {actual=}")
+    return int(actual != (True, SIZE))
 
 
 if __name__ == "__main__":

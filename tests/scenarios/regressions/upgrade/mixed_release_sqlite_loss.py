@@ -14,7 +14,7 @@ IS_CONTROL = "--control" in sys.argv
 ROW_COUNT = 200
 WRITER_SOURCE = """
 import sqlite3, sys
-database = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=2)
+database = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=60)
 for line in sys.stdin:
     try:
         print(database.execute(line).fetchall(), flush=True)
@@ -63,7 +63,7 @@ def run_test() -> int:
     loss_count = sum(f"({row},)" not in output for row in committed_rows)
     print(f"SELECT returned {output[:80]!r}")
     print(f"lost rows of {len(committed_rows)} committed: expected 0, actual {loss_count}")
-    return int(loss_count > 0)
+    return int(loss_count > 0 or len(committed_rows) != ROW_COUNT)
 
 
 if __name__ == "__main__":

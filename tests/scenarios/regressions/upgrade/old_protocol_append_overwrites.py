@@ -1,9 +1,8 @@
 """Under protocol 1.2, an RWF_APPEND write follows the fsynced append of another node.
 
-Two nodes append in turn, without concurrency or faults. --control stays at protocol 1.2.
+Two nodes append in turn, without concurrency or faults. --control stays at protocol 1.3.
 """
 
-import contextlib
 import os
 import sys
 
@@ -27,16 +26,15 @@ def main() -> int:
         )
         for index in range(100):
             record = b"record %04d\n" % index
-            with contextlib.suppress(OSError):  # An explicit refusal is correct.
-                os.pwritev(descriptors[index % 2], [record], 0, os.RWF_APPEND)
-                os.fsync(descriptors[index % 2])
-                acknowledged.append(record)
+            os.pwritev(descriptors[index % 2], [record], 0, os.RWF_APPEND)
+            os.fsync(descriptors[index % 2])
+            acknowledged.append(record)
         for descriptor in descriptors:
             os.close(descriptor)
         content = read_file(cluster.get_path(0, "log"))
     lost_count = sum(record not in content for record in acknowledged)
     print(f"lost records of {len(acknowledged)} fsynced appends: expected=0 actual={lost_count}")
-    return int(lost_count > 0)
+    return int(content != b"".join(acknowledged))
 
 
 if __name__ == "__main__":

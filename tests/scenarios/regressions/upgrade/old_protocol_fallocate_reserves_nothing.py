@@ -1,6 +1,6 @@
 """Under protocol 1.2, a write to a range that posix_fallocate has reserved gives no ENOSPC.
 
---control stays at protocol 1.2.
+--control stays at protocol 1.3.
 """
 
 import errno

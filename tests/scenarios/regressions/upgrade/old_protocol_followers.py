@@ -1,7 +1,7 @@
 """Under protocol 1.2, no call that follows a growing file finds a wrong end or wrong data.
 
 Node 0 runs release 1.2.1 and appends. Node 1 only reads. Node 2 reads through O_RDWR. Node 3 also
-appends. Those three are upgraded live during the load. --control stays at protocol 1.2.
+appends. Those three are upgraded live during the load. --control stays at protocol 1.3.
 """
 
 import collections

@@ -1,9 +1,8 @@
 """Under protocol 1.2, sendfile() includes the fsynced append of another node.
 
-There is no fault. --control stays at protocol 1.2.
+There is no fault. --control stays at protocol 1.3.
 """
 
-import errno
 import os
 import sys
 
@@ -24,15 +23,9 @@ def main() -> int:
         with open(cluster.get_path(1, "log"), "rb") as source:
             write_file(cluster.get_path(0, "log"), bytes(1000), "ab")
             target, size = os.memfd_create("copy"), 0
-            try:
-                while count := os.sendfile(target, source.fileno(), size, MIB):
-                    size += count
-            except OSError as error:
-                print(
-                    f"bytes copied: expected=2000 or an error actual={errno.errorcode[error.errno]}"
-                )
-                return 0
-    print(f"bytes copied: expected=2000 or an error actual={size}")
+            while count := os.sendfile(target, source.fileno(), size, MIB):
+                size += count
+    print(f"bytes copied: expected=2000 actual={size}")
     return int(size != 2000)
 
 

@@ -1,10 +1,11 @@
 """A mount of release 1.2.1 under a soft `ulimit -f` survives a crash after its live upgrade.
 
---control sets no limit.
+That release raises the limit when it starts, so the scenario lowers it again. --control does not.
 """
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -12,20 +13,26 @@ import sys
 from disk_image import get_disk_url
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
 
+LIMITS = (4 << 30, resource.RLIM_INFINITY)
+
+
+def get_daemon_id(mountpoint: str) -> int:
+    return json.loads(run_rollfs("status", mountpoint, "--json").stdout)["pid"]
+
 
 def main() -> int:
-    limit = [] if "--control" in sys.argv else ["prlimit", f"--fsize={4 << 30}:"]
     with Cluster(1, "512M", arguments=["-o", "max_protocol=1.2"]) as cluster:
         write_file(cluster.get_path(0, "file"), b"data")
         mountpoint = cluster.get_path(1)
         os.mkdir(mountpoint)
         command = [os.environ["ROLLFS_1_2_1_BINARY"], "mount", get_disk_url(cluster), mountpoint]
-        mount = subprocess.Popen([*limit, *command, "--foreground"], stdout=subprocess.PIPE)
+        mount = subprocess.Popen([*command, "--foreground"], stdout=subprocess.PIPE)
         try:
             assert mount.stdout and b"mounted" in mount.stdout.readline()
+            if "--control" not in sys.argv:
+                resource.prlimit(get_daemon_id(mountpoint), resource.RLIMIT_FSIZE, LIMITS)
             run_rollfs("upgrade", "node", mountpoint, "--binary", BINARY)
-            daemon_id = json.loads(run_rollfs("status", mountpoint, "--json").stdout)["pid"]
-            os.kill(daemon_id, signal.SIGKILL)
+            os.kill(get_daemon_id(mountpoint), signal.SIGKILL)
             result = subprocess.run(["cat", f"{mountpoint}/file"], capture_output=True, timeout=100)
         finally:
             mount.terminate()

@@ -22,8 +22,10 @@ def get_used_mib(path: str) -> int:
 
 
 def run_test(first_binary: str, later_binaries: list[str]) -> int:
-    with Cluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
-        run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", first_binary)
+    with Cluster(2, arguments=["--binary", first_binary, "-o", "max_protocol=1.2"]) as cluster:
+        if first_binary != BINARY:  # This binary takes over no mount beside a member of 1.2.0.
+            release = os.environ["ROLLFS_1_2_1_BINARY"]
+            run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", release)
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             os.unlink(scratch.name)
             for _ in range(FILE_SIZE_MIB):
