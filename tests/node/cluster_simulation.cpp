@@ -16,6 +16,7 @@
 #include "node/quota_checker.h"
 #include "node/random_client.h"
 #include "node/snapshot_client.h"
+#include "node/snapshot_diff_checker.h"
 #include "rpc/protocol_version.h"
 #include "sim/seeded_random.h"
 #include "sim_cluster/end_quarantine.h"
@@ -515,6 +516,7 @@ class ClusterSimulation {
 
   Result<> finish_snapshots() {
     if (SimulatedNode& node = cluster_.get_node(0); configuration_.has_snapshots) {
+      TRY(check_snapshot_diffs(cluster_));
       TRY(node.run_task(verify_and_destroy_snapshots(workload_, node)));
     }
     for (const auto& [name, snapshot] : workload_.snapshots) {

@@ -48,4 +48,10 @@ Task<Result<DeadListIndex>> read_dead_lists(SimulatedNode& node) {
   return call_service(node, &SnapshotService::read_dead_lists);
 }
 
+Task<Result<std::vector<RecordNumber>>> list_changed_records(SimulatedNode& node,
+                                                             Epoch old_snapshot,
+                                                             Epoch new_snapshot) {
+  return call_service(node, &SnapshotService::list_changed_records, old_snapshot, new_snapshot);
+}
+
 }  // namespace rollfs

@@ -13,5 +13,8 @@ Task<Result<>> wait_for_snapshot_cleanup(SimulatedNode& node);
 Task<Result<>> set_snapshot_schedule(SimulatedNode& node, SnapshotSchedule schedule);
 Task<Result<SnapshotTable>> read_snapshot_table(SimulatedNode& node);
 Task<Result<DeadListIndex>> read_dead_lists(SimulatedNode& node);
+Task<Result<std::vector<RecordNumber>>> list_changed_records(SimulatedNode& node,
+                                                             Epoch old_snapshot,
+                                                             Epoch new_snapshot);
 
 }  // namespace rollfs

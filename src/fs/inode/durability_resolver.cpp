@@ -27,6 +27,8 @@ Result<> check_durability_xattr(const XattrChange& change, const Inode& inode) {
     return make_error(ENOTDIR);
   }
   if (is_obsolete ? change.value != "0" && change.value != "1" : !parse_durability(*change.value)) {
+    log_warning("refused a value of {}: it must be {}", change.name,
+                is_obsolete ? "0 or 1" : "write or close");
     return make_error(EINVAL);
   }
   if (is_obsolete) {

@@ -7,7 +7,14 @@
 namespace rollfs {
 namespace {
 
-Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t dirty_block_count) {
+// `cached` is null if this node has no Inode of `id`.
+Attributes make_file_attributes(InodeId id, const InodeFields& fields, const Inode* cached) {
+  // A marked file must not look sparse: `tar --sparse` would take its failed read for a hole.
+  const bool has_lost_data =
+      (cached != nullptr ? cached->get_lost_offset() : fields.first_deferred_offset).has_value();
+  const uint64_t block_count = std::max<uint64_t>(
+      fields.block_count + (cached != nullptr ? cached->get_dirty_hole_count() : 0),
+      has_lost_data ? divide_rounding_up(fields.size, kBlockSize) : 0);
   const bool is_empty_after_loss = fields.size == 0 && fields.first_deferred_offset;
   return {
       .id = id,
@@ -17,7 +24,7 @@ Attributes make_file_attributes(InodeId id, const InodeFields& fields, uint64_t 
       .group_id = fields.group_id,
       .device_number = fields.device_number,
       .size = fields.size,
-      .allocated_size = (fields.block_count + dirty_block_count) * kBlockSize,
+      .allocated_size = block_count * kBlockSize,
       .access_time = fields.access_time,
       .modification_time = fields.modification_time,
       .change_time = fields.change_time,
@@ -44,8 +51,7 @@ void apply_shared_time(Attributes& attributes, const DirectoryIndexFields& index
 
 Attributes AttributeOperations::make_attributes(const Inode& inode, const Directory* directory) {
   const InodeFields& fields = inode.get_fields();
-  Attributes attributes =
-      make_file_attributes(inode.get_id(), fields, inode.get_dirty_hole_count());
+  Attributes attributes = make_file_attributes(inode.get_id(), fields, &inode);
   if (directory != nullptr) {
     apply_index_fields(attributes, directory->get_fields());
   }
@@ -98,7 +104,7 @@ Task<Result<Attributes>> AttributeOperations::read_remotely(InodeId id) {
   if (!fields) {
     co_return co_await read_under_lock(id);
   }
-  Attributes attributes = make_file_attributes(id, *fields, /*dirty_block_count=*/0);
+  Attributes attributes = make_file_attributes(id, *fields, /*cached=*/nullptr);
   attributes.max_cache_duration = 0s;
   co_return attributes;
 }
@@ -112,9 +118,7 @@ Task<Result<Attributes>> AttributeOperations::read_under_lock(InodeId id) {
                     if (S_ISDIR(fields.mode)) {
                       return lock_and_report(id);
                     }
-                    const std::shared_ptr<Inode> inode = inodes_.find(id.number);
-                    return make_file_attributes(id, fields,
-                                                inode ? inode->get_dirty_hole_count() : 0);
+                    return make_file_attributes(id, fields, inodes_.find(id.number).get());
                   });
 }
 

@@ -1,6 +1,7 @@
 #include "fs/quota/quota_service.h"
 
 #include "fs/damage/path_finder.h"
+#include "fs/snapshot/snapshot_id.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -34,6 +35,9 @@ Result<> QuotaService::check_format() const {
 
 Task<Result<std::pair<InodeId, InodeFields>>> QuotaService::read_directory_fields(
     QuotaTarget target) {
+  if (is_snapshot_number(target.id)) {
+    co_return make_error(EROFS, "a directory below .snapshots has no quota");
+  }
   const InodeId id = CO_TRY(co_await services_.inodes.identify_inode(target.id));
   const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id));
   if (!S_ISDIR(fields.mode)) {
