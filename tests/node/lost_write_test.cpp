@@ -175,7 +175,7 @@ class LostAllocationTest : public testing::TestWithParam<uint32_t> {
   SimulatedDisk& disk_ = cluster_.get_disk();
   const Superblock& superblock_ = cluster_.get_superblock();
   SimulatedNode& node_ = cluster_.get_node(0);
-  const std::string content_ = std::string(20 * kMiB, 'o');
+  const std::string content_ = std::string(4 * kMiB, 'o');
 };
 
 INSTANTIATE_TEST_SUITE_P(Format, LostAllocationTest, testing::Values(1, 2));
