@@ -3,6 +3,7 @@ address of its former coordinator.
 """
 
 import shutil
+import socket
 import subprocess
 
 from disk_image import crash_all_nodes_at_exit
@@ -10,7 +11,7 @@ from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 
 
 def run_scenario(is_copied_while_unmounted: bool = False) -> int:
-    with Cluster(1, "64M") as original, Cluster(1, "64M") as restored:
+    with Cluster(1, "64M") as original, Cluster(1, "64M") as restored, socket.socket() as holder:
         address = original.wait_until_healthy()[0]["address"]
         run_rollfs("cluster", "down", restored.directory)
         image = f"{restored.directory}/image"
@@ -21,6 +22,9 @@ def run_scenario(is_copied_while_unmounted: bool = False) -> int:
             address = original.wait_until_healthy()[0]["address"]
         with crash_all_nodes_at_exit(original):
             pass
+        # Keeps the port from other processes. The restored node can still listen on it.
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", int(address.split(":")[-1])))
         if not is_copied_while_unmounted:
             shutil.copytree(f"{original.directory}/image", image, dirs_exist_ok=True)
         command = [BINARY, "disk", "serve", image, "--size", "64M", "--listen", "127.0.0.1:0"]

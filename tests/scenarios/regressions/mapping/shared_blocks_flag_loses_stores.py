@@ -12,6 +12,7 @@ from disk_image import Layout, access_image, get_disk_url
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 FILE_SIZE = MIB
+SLOT_HEADER_OFFSET = 1032 * KIB  # With 8 slots.
 
 
 def store_data(path: str) -> None:
@@ -36,6 +37,8 @@ def main() -> int:
             offset: access_image(cluster, offset, layout.header_and_bitmaps_size)
             for offset in layout.group_offsets
         }
+        # The usage in the slot headers would expose the stale groups.
+        bitmaps[SLOT_HEADER_OFFSET] = access_image(cluster, SLOT_HEADER_OFFSET, 4 * KIB)
         cluster.control_node(0, "start")
         write_file(cluster.get_path(0, "first"), b"1" * 8 * MIB)
         cluster.control_node(0, "stop")
