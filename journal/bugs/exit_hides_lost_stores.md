@@ -14,8 +14,7 @@ signal, the node marks the file from offset 0 at its rejoin. Only then is the re
 The mark also follows each exit with status 0 whose `close` fails, and the RELEASE of a mapping whose `munmap` has returned before the commit. Only the index of SQLite and
 the lock file of LMDB are exempt, by their names or headers, since those libraries rebuild them.
 
-Any process of the machine can block that scan. After 10 s, a second one inspects only the processes that see the mount, and after 10 s more the file is marked. The
-second scan was added when 2 of 20 runs of a scenario on a shared machine seemed to mark a file needlessly; 110 further runs did not, so that cause is inferred.
+A process can block its part of that scan. After 10 s the file is marked: see [threaded_munmap_loses_stores](threaded_munmap_loses_stores.md).
 
 Recording the users in the recovery memory was the first plan. It would have missed exits, so it was dropped.
 

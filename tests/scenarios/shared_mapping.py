@@ -5,6 +5,7 @@ import ctypes
 import mmap
 import multiprocessing
 import os
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -21,6 +22,30 @@ def map_file(descriptor: int, size: int) -> ctypes.Array:
     address = libc.mmap(None, size, protection, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
     assert address != -1, f"mmap of size={size} failed"
     return (ctypes.c_char * size).from_address(address)
+
+
+def map_read_only(path: str, size: int) -> int:
+    """Returns the address of a new shared mapping, and keeps no descriptor."""
+    with open(path, "rb") as file:
+        address = libc.mmap(
+            None, size, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)
+        )
+    assert address != -1, f"mmap of size={size} failed"
+    return address
+
+
+def lock_address_space(path: str, size: int, wait_for_stall: Callable[[], object]) -> None:
+    """Waits in mmap() with the address space locked, for a page of `path` that a thread loads.
+
+    `wait_for_stall` must return once the mount of `path` has stopped serving reads.
+    """
+    with open(path, "rb") as file:
+        arguments = (None, size, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+        address = libc.mmap(*arguments)
+        wait_for_stall()
+        threading.Thread(target=libc.strnlen, args=(ctypes.c_void_p(address), 1)).start()
+        time.sleep(0.2)
+        libc.mmap(*arguments)
 
 
 def unmap_file(mapping: ctypes.Array) -> None:

@@ -18,6 +18,7 @@
 #include "base/parse.h"
 #include "fuse/caller/fatal_signal.h"
 #include "fuse/caller/file_identity.h"
+#include "fuse/caller/overlay_detection.h"
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
@@ -45,15 +46,82 @@ bool was_opened_for_writing(const std::string& link) {
   return ::lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0;
 }
 
-// `device_text` is a field of `maps`. An overlay that has been detached is in no mount table.
-bool may_be_overlay(const std::string& thread_id, const std::string& device_text) {
-  constexpr int kBase = 16;
-  if (!device_text.starts_with("00:")) {
+// A line of `maps`.
+struct MappingLine {
+  FileMapping mapping;
+  pid_t thread_id = 0;
+  bool is_on_device = false;
+  // In map_files. Unlike `maps`, it waits for the address space, which a process can keep locked in
+  // a call to any mount.
+  std::string link;
+};
+
+// Returns the mappings on `device`, and the shared ones of each possible overlay.
+std::vector<MappingLine> read_mapping_lines(const std::filesystem::path& process_directory,
+                                            dev_t device) {
+  // Each line is: addresses, permissions, offset, device, inode, path.
+  const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
+  std::vector<MappingLine> result;
+  std::map<dev_t, bool> overlay_devices;
+  std::string thread_name;
+  std::ifstream lines = open_maps(process_directory, thread_name);
+  const pid_t thread_id = parse_integer<pid_t>(thread_name).value_or(0);
+  for (std::string line; std::getline(lines, line);) {
+    const std::string_view numbers = std::string_view(line).substr(0, line.find('/'));
+    const bool is_on_device = numbers.find(device_field) != std::string_view::npos;
+    if (!is_on_device && numbers.find("s ") == std::string_view::npos) {
+      continue;
+    }
+    std::istringstream fields(line);
+    FileMapping mapping;
+    char separator = 0;
+    std::string permissions;
+    uint32_t major_number = 0;
+    uint32_t minor_number = 0;
+    fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
+        permissions >> mapping.file_offset >> major_number >> separator >> minor_number >>
+        std::dec >> mapping.inode_number >> std::ws;
+    if (!std::getline(fields, mapping.path)) {
+      continue;
+    }
+    const auto [entry, is_new] =
+        overlay_devices.try_emplace(makedev(major_number, minor_number), false);
+    if (is_new && !is_on_device && mapping.path.starts_with('/')) {
+      entry->second = may_be_overlay(thread_id, entry->first);
+    }
+    if (is_on_device || entry->second) {
+      mapping.is_shared = permissions.ends_with('s');
+      mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
+      // The directory of a thread has map_files only directly below /proc.
+      std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_name,
+                                     mapping.begin_address, mapping.end_address);
+      result.push_back({std::move(mapping), thread_id, is_on_device, std::move(link)});
+    }
+  }
+  return result;
+}
+
+// Returns false if `line` maps no file of `device`. Otherwise it then has the inode number there.
+bool resolve_mapping(MappingLine& line, dev_t device) {
+  if (line.is_on_device) {
+    return true;
+  }
+  if (is_foreign_file(line.thread_id, line.mapping)) {
     return false;
   }
-  const dev_t device = makedev(0, std::stoul(device_text.substr(3), nullptr, kBase));
-  return read_filesystem_type(parse_integer<pid_t>(thread_id).value_or(0), device)
-             .value_or("overlay") == "overlay";
+  const CachedStatus file = identify_file(line.link, device);
+  line.mapping.inode_number = file.inode_number;
+  return file.device == device;
+}
+
+std::vector<FileMapping> resolve_mappings(std::vector<MappingLine> lines, dev_t device) {
+  std::vector<FileMapping> mappings;
+  for (MappingLine& line : lines) {
+    if (resolve_mapping(line, device)) {
+      mappings.push_back(std::move(line.mapping));
+    }
+  }
+  return mappings;
 }
 
 }  // namespace
@@ -99,66 +167,55 @@ CachedStatus get_cached_status(const std::filesystem::path& path) {
 
 std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
                                             dev_t device) {
-  // Each line is: addresses, permissions, offset, device, inode, path.
-  const std::string device_field = fmt::format(" {:02x}:{:02x} ", major(device), minor(device));
-  std::vector<FileMapping> mappings;
-  std::map<std::string, bool> overlay_devices;
-  std::string thread_id;
-  std::ifstream lines = open_maps(process_directory, thread_id);
-  for (std::string line; std::getline(lines, line);) {
-    const std::string_view numbers = std::string_view(line).substr(0, line.find('/'));
-    const bool is_on_device = numbers.find(device_field) != std::string_view::npos;
-    if (!is_on_device && numbers.find("s ") == std::string_view::npos) {
-      continue;
-    }
-    std::istringstream fields(line);
-    FileMapping mapping;
-    char separator = 0;
-    std::string permissions;
-    std::string device_text;
-    fields >> std::hex >> mapping.begin_address >> separator >> mapping.end_address >>
-        permissions >> mapping.file_offset >> device_text >> std::dec >> mapping.inode_number >>
-        std::ws;
-    mapping.is_shared = permissions.ends_with('s');
-    // The directory of a thread has map_files only directly below /proc. Unlike `maps`, it waits
-    // for the address space, which a process can keep locked in a call to another mount.
-    const std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id,
-                                         mapping.begin_address, mapping.end_address);
-    if (!is_on_device) {
-      const auto [entry, is_new] = overlay_devices.try_emplace(device_text);
-      if (is_new) {
-        entry->second = may_be_overlay(thread_id, device_text);
-      }
-      const CachedStatus file = entry->second ? identify_file(link, device) : CachedStatus();
-      if (file.device != device) {
-        continue;
-      }
-      mapping.inode_number = file.inode_number;
-    }
-    mapping.is_shared_and_writable = mapping.is_shared && permissions.at(1) == 'w';
-    mapping.allows_stores =
-        mapping.is_shared_and_writable || (mapping.is_shared && was_opened_for_writing(link));
-    if (std::getline(fields, mapping.path)) {
-      mappings.push_back(std::move(mapping));
-    }
-  }
-  return mappings;
+  return resolve_mappings(read_mapping_lines(process_directory, device), device);
 }
 
-bool signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
-  const auto is_writable = [&](const FileMapping& mapping) {
-    return mapping.inode_number == inode_number && mapping.allows_stores;
-  };
+std::vector<FileMapping> list_writable_mappings(const std::filesystem::path& process_directory,
+                                                dev_t device) {
+  std::vector<MappingLine> lines =
+      read_mapping_lines(process_directory, device);
+  std::erase_if(lines, [](const MappingLine& line) { return !line.mapping.is_shared_and_writable; });
+  return resolve_mappings(std::move(lines), device);
+}
+
+std::set<RecordNumber> find_storable_files(pid_t process_id, dev_t device,
+                                           const std::set<RecordNumber>& inode_numbers,
+                                           MappingKind kind) {
   const std::string directory = fmt::format("/proc/{}", process_id);
-  const FileDescriptor process(::open(directory.c_str(), O_DIRECTORY | O_CLOEXEC));
+  std::set<RecordNumber> found_numbers;
   std::error_code error;
-  if (!std::filesystem::equivalent(directory, "/proc/self", error) &&
-      std::ranges::any_of(list_file_mappings(directory, device), is_writable)) {
-    log_warning("terminating process {}, which maps inode {}", process_id, inode_number);
-    ::syscall(SYS_pidfd_send_signal, process.get(), choose_fatal_signal(process_id), nullptr, 0);
-    return true;
+  if (inode_numbers.empty() || std::filesystem::equivalent(directory, "/proc/self", error)) {
+    return found_numbers;
   }
-  return false;
+  for (MappingLine& line : read_mapping_lines(directory, device)) {
+    const FileMapping& mapping = line.mapping;
+    const bool is_direct = line.is_on_device && mapping.is_shared_and_writable;
+    if (mapping.is_shared && is_direct == (kind == MappingKind::kDirect) &&
+        resolve_mapping(line, device) && inode_numbers.contains(mapping.inode_number) &&
+        (mapping.is_shared_and_writable || was_opened_for_writing(line.link))) {
+      found_numbers.insert(mapping.inode_number);
+    }
+  }
+  return found_numbers;
+}
+
+std::set<RecordNumber> signal_storing_process(pid_t process_id, dev_t device,
+                                              const std::set<RecordNumber>& inode_numbers,
+                                              MappingKind kind) {
+  const FileDescriptor process(
+      ::open(fmt::format("/proc/{}", process_id).c_str(), O_DIRECTORY | O_CLOEXEC));
+  std::set<RecordNumber> numbers = find_storable_files(process_id, device, inode_numbers, kind);
+  if (!numbers.empty()) {
+    log_warning("terminating process {}, which maps inode {}", process_id, *numbers.begin());
+    ::syscall(SYS_pidfd_send_signal, process.get(), choose_fatal_signal(process_id), nullptr, 0);
+  }
+  return numbers;
+}
+
+void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number) {
+  std::ignore = std::ranges::any_of(kMappingKinds, [&](MappingKind kind) {
+    return !signal_storing_process(process_id, device, {inode_number}, kind).empty();
+  });
 }
 
 }  // namespace rollfs

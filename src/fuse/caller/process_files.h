@@ -3,8 +3,10 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,11 +27,19 @@ struct FileMapping {
   uint64_t end_address = 0;
   bool is_shared = false;
   bool is_shared_and_writable = false;
-  bool allows_stores = false;  // The same now, or before or after an mprotect().
   uint64_t file_offset = 0;
   RecordNumber inode_number = 0;
   std::string path;
 };
+
+// The shared mappings through which a process can have stored.
+enum class MappingKind : uint8_t {
+  kDirect,  // Writable now, and not through an overlay. `maps` alone shows these.
+  // Through an overlay, or read-only with a file that was opened for writing. If there is a
+  // candidate, the inspection waits for the address space.
+  kIndirect,
+};
+inline constexpr std::array kMappingKinds = {MappingKind::kDirect, MappingKind::kIndirect};
 
 // A `struct file_handle` as fuse_encode_fh() fills it.
 struct FuseFileHandle {
@@ -58,8 +68,19 @@ CachedStatus get_cached_status(const std::filesystem::path& path);
 // mount. So the event loop must not call it.
 std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process_directory,
                                             dev_t device);
-// Terminates the process and returns true if it has a writable shared mapping of the file. Waits
-// likewise. `process_id` is in the PID namespace of /proc.
-bool signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number);
+// The same for the shared and writable ones. Waits for no read-only mapping of an overlay.
+std::vector<FileMapping> list_writable_mappings(const std::filesystem::path& process_directory,
+                                                dev_t device);
+// Returns those of `inode_numbers` of which the process has a mapping of `kind`, and none for this
+// process. Waits likewise. `process_id` is in the PID namespace of /proc.
+std::set<RecordNumber> find_storable_files(pid_t process_id, dev_t device,
+                                           const std::set<RecordNumber>& inode_numbers,
+                                           MappingKind kind);
+// The same, but also terminates the process unless the result is empty.
+std::set<RecordNumber> signal_storing_process(pid_t process_id, dev_t device,
+                                              const std::set<RecordNumber>& inode_numbers,
+                                              MappingKind kind);
+// The same for one file and each kind.
+void signal_if_mapped(pid_t process_id, dev_t device, RecordNumber inode_number);
 
 }  // namespace rollfs

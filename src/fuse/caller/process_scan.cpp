@@ -53,24 +53,35 @@ bool is_open_descriptor(const Path& link) {
 }
 
 bool has_writable_mapping(pid_t process_id, dev_t device, RecordNumber inode_number) {
-  return std::ranges::any_of(list_file_mappings(Path("/proc") / std::to_string(process_id), device),
-                             [&](const FileMapping& mapping) {
-                               return mapping.inode_number == inode_number &&
-                                      mapping.is_shared_and_writable;
-                             });
+  return std::ranges::count(
+             list_writable_mappings(Path("/proc") / std::to_string(process_id), device),
+             inode_number, &FileMapping::inode_number) > 0;
+}
+
+// Returns one entry for each link, with neither the process nor its command.
+std::vector<ProcessFileUse> scan_links(const Path& directory, pid_t process_id, dev_t device,
+                                       const std::set<RecordNumber>& inode_numbers) {
+  std::vector<ProcessFileUse> uses;
+  for (const Path& link : list_file_links(directory, process_id)) {
+    const CachedStatus status = identify_file(link, device);
+    if (status.device == device && inode_numbers.contains(status.inode_number)) {
+      std::error_code error;
+      std::string path = std::filesystem::read_symlink(link, error);
+      uses.push_back({.inode_number = status.inode_number,
+                      .path = std::move(path),
+                      .size = status.size,
+                      .link = link});
+    }
+  }
+  return uses;
 }
 
 std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t process_id,
                                                     dev_t device,
                                                     const std::set<RecordNumber>& inode_numbers) {
   std::map<RecordNumber, ProcessFileUse> uses;
-  for (const Path& link : list_file_links(directory, process_id)) {
-    const CachedStatus status = identify_file(link, device);
-    if (status.device == device && inode_numbers.contains(status.inode_number)) {
-      std::error_code error;
-      std::string path = std::filesystem::read_symlink(link, error);
-      uses[status.inode_number] = {.path = std::move(path), .size = status.size, .link = link};
-    }
+  for (const ProcessFileUse& use : scan_links(directory, process_id, device, inode_numbers)) {
+    uses[use.inode_number] = use;
   }
   for (FileMapping& mapping : list_file_mappings(directory, device)) {
     if (inode_numbers.contains(mapping.inode_number)) {
@@ -127,6 +138,16 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
       }
       uses.push_back(std::move(use));
     }
+  }
+  return uses;
+}
+
+std::vector<ProcessFileUse> find_descriptor_uses(pid_t process_id, dev_t device,
+                                                 const std::set<RecordNumber>& inode_numbers) {
+  const Path directory = Path("/proc") / std::to_string(process_id);
+  std::vector<ProcessFileUse> uses = scan_links(directory, process_id, device, inode_numbers);
+  if (!uses.empty() && is_mount_worker(directory)) {
+    uses.clear();
   }
   return uses;
 }

@@ -32,6 +32,11 @@ std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers,
                                            const std::function<bool()>& should_stop = nullptr);
 
+// The same for the descriptors of one process, with an entry for each. Sets neither `process_id`
+// nor `command`. Waits for no address space.
+std::vector<ProcessFileUse> find_descriptor_uses(pid_t process_id, dev_t device,
+                                                 const std::set<RecordNumber>& inode_numbers);
+
 // True if the process has a descriptor without O_PATH or a mapping of one of `files`. Waits
 // likewise.
 bool has_open_description(pid_t process_id, dev_t device, const std::set<InodeId>& files);

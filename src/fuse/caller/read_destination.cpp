@@ -77,10 +77,8 @@ std::optional<std::vector<ReadDestination>> list_possible_destinations(const Blo
   const Certainty certainty = is_ring_worker || (call && call->number == SYS_io_uring_enter)
                                   ? Certainty::kUnknownSubmission
                                   : Certainty::kUnknownCall;
-  for (const FileMapping& mapping : list_file_mappings(directory, read.device_number)) {
-    if (mapping.is_shared_and_writable) {
-      destinations.push_back({.inode_number = mapping.inode_number, .certainty = certainty});
-    }
+  for (const FileMapping& mapping : list_writable_mappings(directory, read.device_number)) {
+    destinations.push_back({.inode_number = mapping.inode_number, .certainty = certainty});
   }
   return destinations;
 }
@@ -103,11 +101,11 @@ std::optional<std::vector<ReadDestination>> find_read_destinations(const Blocked
   if (ranges.empty()) {
     return destinations;
   }
-  for (const FileMapping& mapping : list_file_mappings(directory, read.device_number)) {
+  for (const FileMapping& mapping : list_writable_mappings(directory, read.device_number)) {
     for (const MemoryRange& range : ranges) {
       const uint64_t begin = std::max(mapping.begin_address, range.begin);
       const uint64_t end = std::min(mapping.end_address, range.end);
-      if (begin < end && mapping.is_shared_and_writable) {
+      if (begin < end) {
         destinations.push_back(
             {.data_offset = range.data_offset + (begin - range.begin),
              .size = end - begin,

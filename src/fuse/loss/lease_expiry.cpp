@@ -2,8 +2,8 @@
 //
 // One page of each file with uncommitted stores stays under write-back. It is locked, so no mapping
 // can use it when it becomes stale, but sendfile() could. That call needs a descriptor, and none
-// can be opened without a lease. So the page is released if one exists, whose close() waits
-// instead.
+// can be opened without a lease. So the page is released if one is found, whose close() waits
+// instead. A late scan releases nothing.
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -21,7 +21,6 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kPassTimeout = 1s;  // Without a write-back.
-constexpr Duration kScanTimeout = 10s;
 constexpr size_t kMaxUnresolvedThreadCount = 64;
 
 // A child inherits mappings without a request. It counts only if it is seen to wait for FUSE.
@@ -97,11 +96,14 @@ Task<> WritablePages::supervise_withheld_page(FileReference file) {
   if (!services_.pages.lock_withheld_range(inode)) {
     co_return;
   }
-  blocked_processes_.try_emplace(inode);
-  if (const MappingScanner::ProcessList process_ids = co_await mapping_scanner_.find_processes(
-          services_.table.get_inode(inode).id.number, services_.loop.get_time() + kScanTimeout)) {
-    blocked_processes_[inode] = *process_ids;
+  const RecordNumber number = services_.table.get_inode(inode).id.number;
+  std::vector<pid_t>& process_ids = blocked_processes_[inode];
+  TaskScope mapping_scan(services_.loop);
+  mapping_scan.spawn(mapping_scanner_.collect_storing_processes(number, process_ids));
+  if (!co_await mapping_scanner_.find_descriptor(number)) {
+    co_await mapping_scan.join();
   } else {
+    process_ids.clear();
     services_.writer.stop_withholding(inode);
   }
 }

@@ -9,11 +9,10 @@
 #include "fuse/caller/process_scan.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
-
-using ScanResults = std::map<RecordNumber, LostStoreSignaler::ScanResult>;
 
 constexpr Duration kScanTimeout = 10s;
 
@@ -42,114 +41,65 @@ uint32_t find_unmapping_thread(pid_t process_id, dev_t device) {
   return 0;
 }
 
-// The mappings come first, because a process can begin a munmap() during the scan.
-void signal_processes(dev_t device, ScanResults& results) {
-  std::set<RecordNumber> numbers;
-  for (const auto& [number, result] : results) {
-    numbers.insert(number);
-  }
-  std::set<std::pair<pid_t, RecordNumber>> notified_uses;
-  for (const ProcessFileUse& use : find_file_uses(device, numbers)) {
-    LostStoreSignaler::ScanResult& result = results.at(use.inode_number);
-    if (use.size) {
-      result.has_descriptor = true;
-      result.has_notified_process |= is_read_write_descriptor(use.link);
-      notified_uses.emplace(use.process_id, use.inode_number);
-    } else {
-      result.has_signaled_process |= signal_if_mapped(use.process_id, device, use.inode_number);
-    }
-  }
-  for (const pid_t process_id : list_processes()) {
-    const uint32_t thread_id = find_unmapping_thread(process_id, device);
-    if (thread_id == 0) {
-      continue;
-    }
-    const bool is_failing = will_fail(thread_id);
-    for (auto& [number, result] : results) {
-      const bool is_notified = is_failing || notified_uses.contains({process_id, number});
-      (is_notified ? result.has_notified_process : result.has_unmapping_process) = true;
-    }
-  }
+// Returns whether the process will fail, or nothing unless it has such a thread.
+std::optional<bool> inspect_unmapping_thread(pid_t process_id, dev_t device) {
+  const uint32_t thread_id = find_unmapping_thread(process_id, device);
+  return thread_id == 0 ? std::nullopt : std::optional(will_fail(thread_id));
 }
 
-// Any process can block a full scan. This one omits those that do not see the mount, and signals
-// none.
-LostStoreSignaler::ScanResult inspect_mount_users(dev_t device, RecordNumber number) {
-  LostStoreSignaler::ScanResult result;
-  const auto is_target = [&](const std::filesystem::path& link) {
-    const CachedStatus status = get_cached_status(link);
-    const bool is_match = status.device == device && status.inode_number == number;
-    result.has_descriptor |= is_match;
-    return is_match && is_read_write_descriptor(link);
-  };
-  const auto allows_stores = [&](const FileMapping& mapping) {
-    return mapping.inode_number == number && mapping.allows_stores;
-  };
-  for (const pid_t process_id : list_processes()) {
-    const std::string directory = fmt::format("/proc/{}", process_id);
-    if (!read_filesystem_type(process_id, device) ||
-        read_thread_file(process_id, "comm") == "rollfs-worker\n") {
-      continue;
-    }
-    if (std::ranges::any_of(list_proc_directory(directory + "/fd"), is_target)) {
-      result.has_notified_process = true;
-    } else if (std::ranges::any_of(list_file_mappings(directory, device), allows_stores)) {
-      result.has_unmapping_process = true;
-    } else if (const uint32_t thread_id = find_unmapping_thread(process_id, device)) {
-      (will_fail(thread_id) ? result.has_notified_process : result.has_unmapping_process) = true;
-    }
+// Returns for each of `numbers` that the process has open whether it has it open with O_RDWR.
+std::map<RecordNumber, bool> inspect_descriptors(pid_t process_id, dev_t device,
+                                                 const std::set<RecordNumber>& numbers) {
+  std::map<RecordNumber, bool> open_files;
+  for (const ProcessFileUse& use : find_descriptor_uses(process_id, device, numbers)) {
+    open_files[use.inode_number] |= is_read_write_descriptor(use.link);
   }
-  return result;
+  return open_files;
 }
 
 }  // namespace
 
-void LostStoreSignaler::add_file(RecordNumber inode_number) {
-  queued_scan_->results.try_emplace(inode_number);
-  if (tasks_.get_task_count() == 0) {
-    tasks_.spawn(scan_processes());
-  }
-}
-
-Task<std::optional<LostStoreSignaler::ScanResult>> LostStoreSignaler::scan_file(
-    RecordNumber inode_number) {
-  const std::shared_ptr<Scan> scan = queued_scan_;
-  add_file(inode_number);
+Task<LostStoreSignaler::ScanResult> LostStoreSignaler::scan_file(RecordNumber inode_number) {
+  const std::shared_ptr<Scanner::Scan> scan = scanner_.start_scan(inode_number);
   const TimePoint deadline = loop_.get_time() + kScanTimeout;
-  while (!scan->is_finished && loop_.get_time() < deadline) {
-    co_await scan_finished_.wait_until(deadline);
+  while (!scan->is_complete() && loop_.get_time() < deadline) {
+    co_await scan->progress.wait_until(deadline);
   }
-  const auto result = std::make_shared<ScanResult>();
-  if (scan->is_finished) {
-    *result = scan->results.at(inode_number);
-  } else {
-    std::function<void()> inspect = [result, device = device_number_, inode_number] {
-      *result = inspect_mount_users(device, inode_number);
-    };
-    const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(inspect));
-    if (!co_await job->wait_until(deadline + kScanTimeout)) {
-      co_return std::nullopt;
-    }
-  }
-  result->has_notified_process |= signaled_numbers_.contains(inode_number);
-  co_return *result;
+  ScanResult result = scan->findings;
+  result.is_complete = scan->is_complete();
+  result.has_notified_process |= signaled_numbers_.contains(inode_number);
+  co_return result;
 }
 
-Task<> LostStoreSignaler::scan_processes() {
-  while (!queued_scan_->results.empty()) {
-    const std::shared_ptr<Scan> scan = std::exchange(queued_scan_, std::make_shared<Scan>());
-    std::function<void()> run_scan = [device = device_number_, scan] {
-      signal_processes(device, scan->results);
-    };
-    const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(std::move(run_scan));
-    co_await job->wait();
-    for (const auto& [number, result] : scan->results) {
-      if (result.has_signaled_process) {
-        record_signal(number);
-      }
+// The mappings precede the threads, because a process can begin a munmap() meanwhile.
+Task<> LostStoreSignaler::inspect_process(pid_t process_id, Scanner::Batch scans) {
+  std::set<RecordNumber> numbers = Scanner::get_inode_numbers(scans);
+  const std::map<RecordNumber, bool> open_files = co_await call_on_worker(
+      workers_, std::bind_front(inspect_descriptors, process_id, device_number_, numbers));
+  for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
+    if (const auto file = open_files.find(scan->inode_number); file != open_files.end()) {
+      scan->findings.has_descriptor = true;
+      scan->findings.has_notified_process |= file->second;
+      numbers.erase(file->first);
     }
-    scan->is_finished = true;
-    scan_finished_.notify_all();
+  }
+  for (const MappingKind kind : kMappingKinds) {
+    const std::set<RecordNumber> signaled_numbers = co_await call_on_worker(
+        workers_, std::bind_front(signal_storing_process, process_id, device_number_, numbers, kind));
+    for (const RecordNumber number : signaled_numbers) {
+      record_signal(number);
+      numbers.erase(number);
+    }
+  }
+  const std::optional<bool> is_failing = co_await call_on_worker(
+      workers_, std::bind_front(inspect_unmapping_thread, process_id, device_number_));
+  if (!is_failing) {
+    co_return;
+  }
+  for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
+    ScanResult& result = scan->findings;
+    const bool is_notified = *is_failing || open_files.contains(scan->inode_number);
+    (is_notified ? result.has_notified_process : result.has_unmapping_process) = true;
   }
 }
 

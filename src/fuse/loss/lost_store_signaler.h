@@ -3,11 +3,10 @@
 
 #include <sys/types.h>
 
-#include <map>
 #include <set>
 
 #include "format/file_types.h"
-#include "runtime/task_scope.h"
+#include "fuse/loss/process_scanner.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {
@@ -18,40 +17,35 @@ class LostStoreSignaler {
  public:
   // What a scan has found of the processes that can have stored to one file.
   struct ScanResult {
-    bool has_signaled_process = false;
     bool has_notified_process = false;  // It is terminated, or one of its calls will fail.
     // It has no descriptor of the file, and waits in munmap(), execve() or a successful exit. /proc
     // does not show the file of that mapping.
     bool has_unmapping_process = false;
     bool has_descriptor = false;  // In any process and mode.
+    bool is_complete = false;  // Otherwise each other member can be false by omission.
   };
 
   LostStoreSignaler(EventLoop& loop, WorkerThreads& workers, dev_t device_number)
-      : loop_(loop), workers_(workers), device_number_(device_number), tasks_(loop) {}
+      : loop_(loop), workers_(workers), device_number_(device_number), scanner_(loop, std::bind_front(&LostStoreSignaler::inspect_process, this)) {}
 
   // Signals in the background. Omits the processes that the daemon may not trace.
-  void add_file(RecordNumber inode_number);
-  // The same, but waits for the scan. Yields nothing if that is blocked.
-  Task<std::optional<ScanResult>> scan_file(RecordNumber inode_number);
+  void add_file(RecordNumber inode_number) { scanner_.start_scan(inode_number); }
+  // The same, but waits for the scan, or for its timeout.
+  Task<ScanResult> scan_file(RecordNumber inode_number);
   // A signal counts as ScanResult::has_notified_process until clear_signal().
   void record_signal(RecordNumber inode_number) { signaled_numbers_.insert(inode_number); }
   void clear_signal(RecordNumber inode_number) { signaled_numbers_.erase(inode_number); }
 
  private:
-  struct Scan {
-    std::map<RecordNumber, ScanResult> results;
-    bool is_finished = false;
-  };
+  using Scanner = ProcessScanner<ScanResult>;
 
-  Task<> scan_processes();
+  Task<> inspect_process(pid_t process_id, Scanner::Batch scans);
 
   EventLoop& loop_;
   WorkerThreads& workers_;
   dev_t device_number_;
-  std::shared_ptr<Scan> queued_scan_ = std::make_shared<Scan>();
   std::set<RecordNumber> signaled_numbers_;
-  WaitQueue scan_finished_;
-  TaskScope tasks_;
+  Scanner scanner_;
 };
 
 }  // namespace rollfs

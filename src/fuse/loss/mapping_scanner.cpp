@@ -1,70 +1,52 @@
 #include "fuse/loss/mapping_scanner.h"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
-#include <algorithm>
-
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_scan.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
-namespace {
 
-std::map<RecordNumber, MappingScanner::ProcessList> find_mapping_processes(
-    dev_t device, const std::set<RecordNumber>& numbers) {
-  std::map<RecordNumber, MappingScanner::ProcessList> results;
-  for (const RecordNumber number : numbers) {
-    results[number].emplace();
+Task<bool> MappingScanner::find_descriptor(RecordNumber number) {
+  const std::shared_ptr<Scanner::Scan> scan = descriptor_scanner_.start_scan(number);
+  while (scan->findings.empty() && !scan->is_complete()) {
+    co_await scan->progress.wait();
   }
-  pid_t last_process_id = 0;
-  std::vector<FileMapping> mappings;  // Those of `last_process_id`.
-  for (const ProcessFileUse& use : find_file_uses(device, numbers)) {
-    MappingScanner::ProcessList& process_ids = results.at(use.inode_number);
-    if (use.size) {
-      process_ids.reset();
-    }
-    if (!process_ids || use.process_id == ::getpid()) {
-      continue;
-    }
-    if (std::exchange(last_process_id, use.process_id) != use.process_id) {
-      mappings = list_file_mappings(fmt::format("/proc/{}", use.process_id), device);
-    }
-    const auto is_writable = [&](const FileMapping& mapping) {
-      return mapping.inode_number == use.inode_number && mapping.allows_stores;
-    };
-    if (std::ranges::any_of(mappings, is_writable)) {
-      process_ids->push_back(use.process_id);
-    }
-  }
-  return results;
+  co_return !scan->findings.empty();
 }
 
-}  // namespace
-
-Task<MappingScanner::ProcessList> MappingScanner::find_processes(RecordNumber number,
-                                                                 TimePoint deadline) {
-  const std::shared_ptr<Scan> scan = queued_scan_;
-  scan->numbers.insert(number);
-  if (const std::shared_ptr<WorkerThreads::Job> previous_job = last_job_;
-      previous_job && !co_await previous_job->wait_until(deadline)) {
-    co_return std::nullopt;
+Task<> MappingScanner::collect_storing_processes(RecordNumber number,
+                                                 std::vector<pid_t>& process_ids) {
+  for (const auto scan = mapping_scanner_.start_scan(number); !scan->is_complete();) {
+    co_await scan->progress.wait();
+    process_ids.assign(scan->findings.begin(), scan->findings.end());
   }
-  if (scan == queued_scan_) {
-    start_queued_scan();
-  }
-  if (!co_await scan->job->wait_until(deadline)) {
-    co_return std::nullopt;
-  }
-  co_return scan->results->at(number);
 }
 
-void MappingScanner::start_queued_scan() {
-  const std::shared_ptr<Scan> scan = std::exchange(queued_scan_, std::make_shared<Scan>());
-  last_job_ = scan->job = workers_.start_job(
-      [results = scan->results, device = device_number_, numbers = std::move(scan->numbers)] {
-        *results = find_mapping_processes(device, numbers);
-      });
+Task<> MappingScanner::inspect_descriptors(pid_t process_id, Scanner::Batch scans) {
+  const std::vector<ProcessFileUse> uses =
+      co_await call_on_worker(workers_, std::bind_front(find_descriptor_uses, process_id,
+                                                        device_number_,
+                                                        Scanner::get_inode_numbers(scans)));
+  for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
+    if (std::ranges::count(uses, scan->inode_number, &ProcessFileUse::inode_number) > 0) {
+      scan->findings.insert(process_id);
+    }
+  }
+}
+
+Task<> MappingScanner::inspect_mappings(pid_t process_id, Scanner::Batch scans) {
+  for (const MappingKind kind : kMappingKinds) {
+    const std::set<RecordNumber> numbers = co_await call_on_worker(
+        workers_, std::bind_front(find_storable_files, process_id, device_number_,
+                                  Scanner::get_inode_numbers(scans), kind));
+    for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
+      if (numbers.contains(scan->inode_number)) {
+        scan->findings.insert(process_id);
+        scan->progress.notify_all();
+      }
+    }
+    std::erase_if(scans, [&](const auto& scan) { return numbers.contains(scan->inode_number); });
+  }
 }
 
 }  // namespace rollfs

@@ -1,45 +1,37 @@
-// Finds the processes that map files, with one scan of /proc at a time for all files.
+// Finds the processes that have a descriptor of a file, and those that can have stored to it.
 #pragma once
 
 #include <sys/types.h>
 
-#include <map>
-#include <optional>
-#include <set>
-#include <vector>
-
-#include "format/file_types.h"
+#include "fuse/loss/process_scanner.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {
 
-// A scan can block for as long as the node has no lease, and outlives a cancelled caller.
+// Only the search for mappings can wait for an address space, so the two are separate.
 class MappingScanner {
  public:
-  using ProcessList = std::optional<std::vector<pid_t>>;
-
   MappingScanner(WorkerThreads& workers, dev_t device_number)
-      : workers_(workers), device_number_(device_number) {}
+      : workers_(workers),
+        device_number_(device_number),
+        descriptor_scanner_(workers.get_reactor().get_environment().loop, std::bind_front(&MappingScanner::inspect_descriptors, this)),
+        mapping_scanner_(workers.get_reactor().get_environment().loop, std::bind_front(&MappingScanner::inspect_mappings, this)) {}
 
-  // Returns the processes that can have stored to the file `number`, from a scan that starts after
-  // the call. Returns nothing if any process has a descriptor of it, or at `deadline`.
-  Task<ProcessList> find_processes(RecordNumber number, TimePoint deadline);
+  // Yields true at the first descriptor of the file `number`, and false after the last process.
+  Task<bool> find_descriptor(RecordNumber number);
+  // Updates `process_ids` as it finds them, because the scan may never end.
+  Task<> collect_storing_processes(RecordNumber number, std::vector<pid_t>& process_ids);
 
  private:
-  struct Scan {
-    using Results = std::map<RecordNumber, ProcessList>;
+  using Scanner = ProcessScanner<std::set<pid_t>>;
 
-    std::set<RecordNumber> numbers;
-    std::shared_ptr<WorkerThreads::Job> job;  // Null while the scan is queued.
-    std::shared_ptr<Results> results = std::make_shared<Results>();
-  };
-
-  void start_queued_scan();
+  Task<> inspect_descriptors(pid_t process_id, Scanner::Batch scans);
+  Task<> inspect_mappings(pid_t process_id, Scanner::Batch scans);
 
   WorkerThreads& workers_;
   dev_t device_number_;
-  std::shared_ptr<Scan> queued_scan_ = std::make_shared<Scan>();
-  std::shared_ptr<WorkerThreads::Job> last_job_;
+  Scanner descriptor_scanner_;
+  Scanner mapping_scanner_;
 };
 
 }  // namespace rollfs

@@ -85,10 +85,8 @@ PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, d
 bool may_write_to_mapping(const Path& thread, const BlockedSystemCall& call, dev_t device) {
   std::error_code error;
   return !std::filesystem::equivalent(thread / "ns/pid", "/proc/self/ns/pid", error) ||
-         std::ranges::any_of(
-             list_file_mappings(fmt::format("/proc/{}", static_cast<pid_t>(call.arguments[0])),
-                                device),
-             &FileMapping::is_shared_and_writable);
+         !list_writable_mappings(fmt::format("/proc/{}", static_cast<pid_t>(call.arguments[0])),
+                                 device).empty();
 }
 
 // `mappings` are those of the process of `threads`.
@@ -121,8 +119,7 @@ std::optional<PinnedRanges> scan_pinned_ranges(dev_t device) {
   PinnedRanges ranges;
   for (const pid_t process_id : list_processes()) {
     const Path directory = Path("/proc") / std::to_string(process_id);
-    std::vector<FileMapping> mappings = list_file_mappings(directory, device);
-    std::erase_if(mappings, std::not_fn(&FileMapping::is_shared_and_writable));
+    const std::vector<FileMapping> mappings = list_writable_mappings(directory, device);
     std::optional<PinnedRanges> found =
         list_pinned_ranges(process_id, list_proc_directory(directory / "task"), device, mappings);
     if (!found) {
@@ -142,9 +139,9 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
   if (threads.empty()) {
     return ProcessUse::kExited;
   }
-  std::vector<FileMapping> mappings = list_file_mappings(directory, device);
+  std::vector<FileMapping> mappings = list_writable_mappings(directory, device);
   std::erase_if(mappings, [&](const FileMapping& mapping) {
-    return mapping.inode_number != inode_number || !mapping.is_shared_and_writable;
+    return mapping.inode_number != inode_number;
   });
   const auto is_direct = [&](const Path& link) {
     return allows_direct_reads(process_id, link, device);
@@ -161,9 +158,8 @@ std::set<RecordNumber> scan_direct_readers(dev_t device) {
   std::set<RecordNumber> numbers;
   for (const pid_t process_id : list_processes()) {
     for (const FileMapping& mapping :
-         list_file_mappings(fmt::format("/proc/{}", process_id), device)) {
-      if (mapping.is_shared_and_writable &&
-          classify_process(process_id, 0, device, mapping.inode_number) ==
+         list_writable_mappings(fmt::format("/proc/{}", process_id), device)) {
+      if (          classify_process(process_id, 0, device, mapping.inode_number) ==
               ProcessUse::kDirectReader) {
         numbers.insert(mapping.inode_number);
       }
