@@ -159,7 +159,7 @@ TEST_P(HoleTest, CrashLeavesWholeHole) {
   get_node(1).kill();
   update_model(change);
   EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, SIZE_MAX), model_));
-  EXPECT_EQ(probes_.get_count("fs.hole_finished_by_reader"), 1);
+  EXPECT_GT(probes_.get_count("fs.unfinished_hole_read"), 0);
   EXPECT_TRUE(cluster_->wait_until([&] { return probes_.get_count("fs.truncation_resumed") == 1; },
                                    kReclaimTimeout));
   EXPECT_EQ(require_value(get_node(0).get_attributes(file_)).allocated_size, 2 * kBlockSize);

@@ -156,14 +156,7 @@ Task<Result<BufferList>> FileData::lock_and_read(InodeId id, uint64_t offset, si
                     if (inode->is_directory()) {
                       return make_error(EISDIR);
                     }
-                    if (!inode->get_fields().has_unfinished_hole()) {
-                      return read_locked(std::move(inode), offset, size);
-                    }
-                    count_probe("fs.hole_finished_by_reader");
-                    inode = {};
-                    return and_then(lock_with_exact_extents(id), [=, this](LockedInode exact) {
-                      return read_locked(std::move(exact), offset, size);
-                    });
+                    return read_locked(std::move(inode), offset, size);
                   });
 }
 
@@ -177,6 +170,9 @@ Task<Result<BufferList>> FileData::read_locked(LockedInode inode, uint64_t offse
     return BufferList();
   }
   size = std::min<uint64_t>(size, file_size - offset);
+  if (inode->get_fields().has_unfinished_hole()) {
+    return read_around_hole(std::move(inode), offset, size);
+  }
   open_files_.get_pusher().apply_push(*inode);
   Task<Result<BufferList>> blocks =
       then(read_ahead_.prepare_read(inode.inode, offset, offset + size),
@@ -188,6 +184,25 @@ Task<Result<BufferList>> FileData::read_locked(LockedInode inode, uint64_t offse
                     trim_buffers(buffers, offset % kBlockSize, size);
                     return std::move(buffers);
                   });
+}
+
+// The extents in an unfinished hole are not part of the file, so nothing may read them ahead into
+// the cache. Their removal can need space, which a read must not.
+Task<Result<BufferList>> FileData::read_around_hole(LockedInode inode, uint64_t offset,
+                                                    size_t size) {
+  count_probe("fs.unfinished_hole_read");
+  const uint64_t begin = offset / kBlockSize;
+  const uint64_t end = to_block_count(offset + size);
+  const uint64_t hole_begin = std::clamp(inode->get_fields().hole_begin, begin, end);
+  const uint64_t hole_end = std::clamp(inode->get_fields().hole_end, begin, end);
+  BufferList buffers = CO_TRY(co_await load_blocks(*inode, begin, hole_begin));
+  if (hole_begin < hole_end) {
+    buffers.push_back(Buffer::copy_from({}, (hole_end - hole_begin) * kBlockSize));
+  }
+  const BufferList tail = CO_TRY(co_await load_blocks(*inode, hole_end, end));
+  buffers.insert(buffers.end(), tail.begin(), tail.end());
+  trim_buffers(buffers, offset % kBlockSize, size);
+  co_return buffers;
 }
 
 Task<Result<BufferList>> FileData::read_blocks(Inode& inode, uint64_t begin, uint64_t end) {
@@ -631,6 +646,9 @@ Task<Result<>> FileData::free_extents_past_end(Inode& inode) {
     }
     const uint64_t leaf_begin = CO_TRY(last_leaf);
     begin = std::max(leaf_begin, end_block);
+    if (inode.has_retained_block(begin, ExtentTree::kEndKey)) {
+      CO_TRY(space_.check_retention_capacity());
+    }
     // A step that changes only the inode needs no block, so it can refill an exhausted reserve.
     Reservation reservation;
     if (inode.extents.get_root_level() <= (begin == leaf_begin ? 1 : 0)) {

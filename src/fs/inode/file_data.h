@@ -48,8 +48,8 @@ class FileData : private LockHooks {
   // Uses the RemoteReader if it can, which it never does while the inode is cached.
   Task<Result<BufferList>> read(InodeId id, uint64_t offset, size_t size);
   Task<Result<BufferList>> lock_and_read(InodeId id, uint64_t offset, size_t size);
-  // These two ignore an unfinished hole. The second also ignores dirty data.
   Task<Result<BufferList>> read_locked(LockedInode inode, uint64_t offset, size_t size);
+  // Ignores dirty data.
   static Task<Result<uint64_t>> seek_locked(Inode& inode, uint64_t offset, SeekTarget target);
   // Loads at most the first `max_size` bytes of a file or a symbolic link into the cache.
   Task<Result<>> prefetch_data(InodeId id, uint64_t max_size);
@@ -140,6 +140,7 @@ class FileData : private LockHooks {
   // Updates the fields after the blocks of a write that ends at `end_offset` are in place.
   void record_write(Inode& inode, uint64_t end_offset, const WriteOptions& options);
   Task<Result<>> free_unmapped_extents(Inode& inode);
+  Task<Result<BufferList>> read_around_hole(LockedInode inode, uint64_t offset, size_t size);
   Task<Result<BufferList>> load_blocks(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<BufferList>> read_blocks(Inode& inode, uint64_t begin, uint64_t end);
   Task<Result<>> read_extent(Inode& inode, Extent extent, Buffer& output);

@@ -76,7 +76,7 @@ Task<Result<LockedInode>> FileData::lock_with_exact_extents(InodeId id) {
 
 Task<Result<uint64_t>> FileData::seek(InodeId id, uint64_t offset, SeekTarget target) {
   LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
-  if (inode->get_fields().has_unfinished_hole() || inode->data.get_dirty_block_count() > 0) {
+  if (inode->data.get_dirty_block_count() > 0) {
     inode = {};
     inode = CO_TRY(co_await lock_with_exact_extents(id));
   }
@@ -90,7 +90,14 @@ Task<Result<uint64_t>> FileData::seek_locked(Inode& inode, uint64_t offset, Seek
     co_return make_error(ENXIO);
   }
   const auto find_block = target == SeekTarget::kData ? find_data_block : find_hole_block;
-  const uint64_t block = CO_TRY(co_await find_block(inode.extents, offset / kBlockSize));
+  uint64_t block = CO_TRY(co_await find_block(inode.extents, offset / kBlockSize));
+  // The extents in an unfinished hole are not part of the file.
+  const InodeFields& fields = inode.get_fields();
+  if (target == SeekTarget::kHole && offset / kBlockSize < fields.hole_end) {
+    block = std::min(block, std::max(offset / kBlockSize, fields.hole_begin));
+  } else if (target == SeekTarget::kData && fields.hole_begin <= block && block < fields.hole_end) {
+    block = CO_TRY(co_await find_block(inode.extents, fields.hole_end));
+  }
   if (block < divide_rounding_up(size, kBlockSize)) {
     co_return std::max(offset, block * kBlockSize);
   }
@@ -405,6 +412,9 @@ Task<Result<>> FileData::finish_hole(Inode& inode) {
     }
     const uint64_t step_begin = std::max(begin, extents.front().key);
     begin = std::min(end, extents.back().get_end());
+    if (inode.has_retained_block(step_begin, begin)) {
+      CO_TRY(space_.check_retention_capacity());
+    }
     if (inode.get_fields().hole_keeps_blocks) {
       CO_TRY(co_await make_unwritten(inode, std::move(extents), step_begin, end));
     } else {

@@ -187,25 +187,10 @@ Task<Result<LockedSnapshotInode>> SnapshotNamespace::lock_file(InodeId id) {
   co_return make_error(EISDIR);
 }
 
-// The extents in an unfinished hole are not part of the file.
 Task<Result<BufferList>> SnapshotNamespace::read(InodeId id, uint64_t offset, size_t size) {
   prefetcher_.record_read(id);
   const LockedSnapshotInode file = CO_TRY(co_await lock_file(id));
-  const InodeFields& fields = file->get_fields();
-  const uint64_t end =
-      offset + std::min<uint64_t>(size, fields.size - std::min(offset, fields.size));
-  const uint64_t hole_begin = std::clamp(fields.hole_begin * kBlockSize, offset, end);
-  const uint64_t hole_end = std::clamp(fields.hole_end * kBlockSize, offset, end);
-  if (hole_begin == hole_end) {
-    co_return co_await files_.read_locked({{}, file.inode}, offset, size);
-  }
-  BufferList data =
-      CO_TRY(co_await files_.read_locked({{}, file.inode}, offset, hole_begin - offset));
-  data.push_back(Buffer::copy_from({}, hole_end - hole_begin));
-  const BufferList tail =
-      CO_TRY(co_await files_.read_locked({{}, file.inode}, hole_end, end - hole_end));
-  data.insert(data.end(), tail.begin(), tail.end());
-  co_return data;
+  co_return co_await files_.read_locked({{}, file.inode}, offset, size);
 }
 
 Task<Result<std::optional<uint64_t>>> SnapshotNamespace::read_lost_offset(InodeId id) {
@@ -214,16 +199,7 @@ Task<Result<std::optional<uint64_t>>> SnapshotNamespace::read_lost_offset(InodeI
 
 Task<Result<uint64_t>> SnapshotNamespace::seek(InodeId id, uint64_t offset, SeekTarget target) {
   const LockedSnapshotInode file = CO_TRY(co_await lock_file(id));
-  const uint64_t hole_begin = file->get_fields().hole_begin * kBlockSize;
-  const uint64_t hole_end = file->get_fields().hole_end * kBlockSize;
-  const uint64_t found = CO_TRY(co_await FileData::seek_locked(*file.inode, offset, target));
-  if (target == SeekTarget::kHole) {
-    co_return offset < hole_end ? std::min(found, std::max(offset, hole_begin)) : found;
-  }
-  if (hole_begin <= found && found < hole_end) {
-    co_return co_await FileData::seek_locked(*file.inode, hole_end, target);
-  }
-  co_return found;
+  co_return co_await FileData::seek_locked(*file.inode, offset, target);
 }
 
 }  // namespace rollfs

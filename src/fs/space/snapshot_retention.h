@@ -47,6 +47,8 @@ class SnapshotRetention {
   [[nodiscard]] bool has_backlog() const {
     return is_draining_ && positions_.size() > kMaxBacklogCount;
   }
+  // The number of entries that cannot leave the table, usually for lack of blocks for a dead list.
+  [[nodiscard]] size_t get_stalled_count() const { return is_draining_ ? 0 : positions_.size(); }
   // Unless entries leave the table, only its capacity limits them.
   void set_draining(bool is_draining);
   WaitQueue& get_backlog_queue() { return backlog_ended_; }

@@ -64,6 +64,14 @@ size_t get_max_entry_count(const SlotTable& table, SpacePriority priority) {
   return table.get_capacity() * get_table_limit(priority).eighths / 8;
 }
 
+Result<> check_stalled_entries(const SnapshotRetention& retention, size_t max_count) {
+  if (retention.get_stalled_count() > max_count) {
+    return make_error(ENOSPC, "no block is free to list {} extents and inodes of snapshots",
+                      retention.get_stalled_count());
+  }
+  return {};
+}
+
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
 
 struct UsedUnits {
@@ -737,10 +745,18 @@ bool SpaceManager::is_table_congested(SpacePriority priority) const {
   return table_.get_header().entry_count > get_max_entry_count(table_, priority);
 }
 
+Result<> SpaceManager::check_retention_capacity() const {
+  return check_stalled_entries(retention_, get_max_entry_count(table_, SpacePriority::kGrowth) / 2);
+}
+
 Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
   count_probe("fs.slot_table_congested");
   const TimePoint start_time = volume_.get_loop().get_time();
   while (is_table_congested(priority)) {
+    // No wait ends the congestion of a full volume, and the caller can hold locks.
+    if (priority != SpacePriority::kSystem) {
+      CO_TRY(check_stalled_entries(retention_, get_max_entry_count(table_, SpacePriority::kGrowth)));
+    }
     // A congestion that a return of the pool will end is no reason for ENOSPC.
     const bool is_transient =
         table_.get_header().entry_count <=

@@ -61,6 +61,9 @@ class SpaceManager : private LockHooks {
   // Precedes each step of a removal that can free many extents. Returns fragments to the groups, so
   // that they leave room in the slot table. A repeated step also lets the waiting refills go first.
   Task<Result<>> limit_fragments(bool is_repeated);
+  // Precedes each such step that frees blocks of a snapshot. Fails with ENOSPC before the entries
+  // for such blocks congest the slot table, which would stop all other changes.
+  [[nodiscard]] Result<> check_retention_capacity() const;
   // As reserve(), for an operation that allocates no block.
   Task<Result<>> wait_for_admission(SpacePriority priority);
   // The same for a change of a few records. Without snapshots, it waits only for the log.
