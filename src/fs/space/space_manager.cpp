@@ -755,7 +755,8 @@ Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
   while (is_table_congested(priority)) {
     // No wait ends the congestion of a full volume, and the caller can hold locks.
     if (priority != SpacePriority::kSystem) {
-      CO_TRY(check_stalled_entries(retention_, get_max_entry_count(table_, SpacePriority::kGrowth)));
+      CO_TRY(
+          check_stalled_entries(retention_, get_max_entry_count(table_, SpacePriority::kGrowth)));
     }
     // A congestion that a return of the pool will end is no reason for ENOSPC.
     const bool is_transient =

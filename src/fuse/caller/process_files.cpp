@@ -172,9 +172,9 @@ std::vector<FileMapping> list_file_mappings(const std::filesystem::path& process
 
 std::vector<FileMapping> list_writable_mappings(const std::filesystem::path& process_directory,
                                                 dev_t device) {
-  std::vector<MappingLine> lines =
-      read_mapping_lines(process_directory, device);
-  std::erase_if(lines, [](const MappingLine& line) { return !line.mapping.is_shared_and_writable; });
+  std::vector<MappingLine> lines = read_mapping_lines(process_directory, device);
+  std::erase_if(lines,
+                [](const MappingLine& line) { return !line.mapping.is_shared_and_writable; });
   return resolve_mappings(std::move(lines), device);
 }
 

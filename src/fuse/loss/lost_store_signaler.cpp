@@ -85,7 +85,8 @@ Task<> LostStoreSignaler::inspect_process(pid_t process_id, Scanner::Batch scans
   }
   for (const MappingKind kind : kMappingKinds) {
     const std::set<RecordNumber> signaled_numbers = co_await call_on_worker(
-        workers_, std::bind_front(signal_storing_process, process_id, device_number_, numbers, kind));
+        workers_,
+        std::bind_front(signal_storing_process, process_id, device_number_, numbers, kind));
     for (const RecordNumber number : signaled_numbers) {
       record_signal(number);
       numbers.erase(number);

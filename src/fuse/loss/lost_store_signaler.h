@@ -22,11 +22,14 @@ class LostStoreSignaler {
     // does not show the file of that mapping.
     bool has_unmapping_process = false;
     bool has_descriptor = false;  // In any process and mode.
-    bool is_complete = false;  // Otherwise each other member can be false by omission.
+    bool is_complete = false;     // Otherwise each other member can be false by omission.
   };
 
   LostStoreSignaler(EventLoop& loop, WorkerThreads& workers, dev_t device_number)
-      : loop_(loop), workers_(workers), device_number_(device_number), scanner_(loop, std::bind_front(&LostStoreSignaler::inspect_process, this)) {}
+      : loop_(loop),
+        workers_(workers),
+        device_number_(device_number),
+        scanner_(loop, std::bind_front(&LostStoreSignaler::inspect_process, this)) {}
 
   // Signals in the background. Omits the processes that the daemon may not trace.
   void add_file(RecordNumber inode_number) { scanner_.start_scan(inode_number); }

@@ -23,10 +23,9 @@ Task<> MappingScanner::collect_storing_processes(RecordNumber number,
 }
 
 Task<> MappingScanner::inspect_descriptors(pid_t process_id, Scanner::Batch scans) {
-  const std::vector<ProcessFileUse> uses =
-      co_await call_on_worker(workers_, std::bind_front(find_descriptor_uses, process_id,
-                                                        device_number_,
-                                                        Scanner::get_inode_numbers(scans)));
+  const std::vector<ProcessFileUse> uses = co_await call_on_worker(
+      workers_, std::bind_front(find_descriptor_uses, process_id, device_number_,
+                                Scanner::get_inode_numbers(scans)));
   for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
     if (std::ranges::count(uses, scan->inode_number, &ProcessFileUse::inode_number) > 0) {
       scan->findings.insert(process_id);

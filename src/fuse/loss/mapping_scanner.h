@@ -14,8 +14,10 @@ class MappingScanner {
   MappingScanner(WorkerThreads& workers, dev_t device_number)
       : workers_(workers),
         device_number_(device_number),
-        descriptor_scanner_(workers.get_reactor().get_environment().loop, std::bind_front(&MappingScanner::inspect_descriptors, this)),
-        mapping_scanner_(workers.get_reactor().get_environment().loop, std::bind_front(&MappingScanner::inspect_mappings, this)) {}
+        descriptor_scanner_(workers.get_reactor().get_environment().loop,
+                            std::bind_front(&MappingScanner::inspect_descriptors, this)),
+        mapping_scanner_(workers.get_reactor().get_environment().loop,
+                         std::bind_front(&MappingScanner::inspect_mappings, this)) {}
 
   // Yields true at the first descriptor of the file `number`, and false after the last process.
   Task<bool> find_descriptor(RecordNumber number);

@@ -32,7 +32,8 @@ class ProcessScanner {
   // Adds what one process contributes to the findings of each scan.
   using Inspection = std::function<Task<>(pid_t process_id, Batch scans)>;
 
-  ProcessScanner(EventLoop& loop, Inspection inspect) : inspect_(std::move(inspect)), tasks_(loop) {}
+  ProcessScanner(EventLoop& loop, Inspection inspect)
+      : inspect_(std::move(inspect)), tasks_(loop) {}
 
   // Each inspection of the scan begins after this call.
   std::shared_ptr<Scan> start_scan(RecordNumber inode_number) {

@@ -20,13 +20,14 @@ void StoreErrors::record_unnoticed_loss(InodeId id) {
 
 Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
   const LostStoreSignaler::ScanResult scan = co_await signaler_.scan_file(id.number);
-  if (scan.is_complete && !scan.has_unmapping_process && (scan.has_notified_process || has_failing_close)) {
+  if (scan.is_complete && !scan.has_unmapping_process &&
+      (scan.has_notified_process || has_failing_close)) {
     co_return;
   }
   log_warning("the writer of inode {} may not learn of its lost stores: {}", id.number,
-              !scan.is_complete                      ? "the scan of /proc has timed out"
+              !scan.is_complete            ? "the scan of /proc has timed out"
               : scan.has_unmapping_process ? "a process without a descriptor is unmapping a file"
-                                            : "no process that maps it was found");
+                                           : "no process that maps it was found");
   record_unnoticed_loss(id);
   // sendfile() could read the page under write-back. No descriptor is opened before the rejoin.
   if (scan.has_descriptor && filesystem_ == nullptr) {

@@ -86,7 +86,8 @@ bool may_write_to_mapping(const Path& thread, const BlockedSystemCall& call, dev
   std::error_code error;
   return !std::filesystem::equivalent(thread / "ns/pid", "/proc/self/ns/pid", error) ||
          !list_writable_mappings(fmt::format("/proc/{}", static_cast<pid_t>(call.arguments[0])),
-                                 device).empty();
+                                 device)
+              .empty();
 }
 
 // `mappings` are those of the process of `threads`.
@@ -140,9 +141,8 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
     return ProcessUse::kExited;
   }
   std::vector<FileMapping> mappings = list_writable_mappings(directory, device);
-  std::erase_if(mappings, [&](const FileMapping& mapping) {
-    return mapping.inode_number != inode_number;
-  });
+  std::erase_if(mappings,
+                [&](const FileMapping& mapping) { return mapping.inode_number != inode_number; });
   const auto is_direct = [&](const Path& link) {
     return allows_direct_reads(process_id, link, device);
   };
@@ -159,8 +159,8 @@ std::set<RecordNumber> scan_direct_readers(dev_t device) {
   for (const pid_t process_id : list_processes()) {
     for (const FileMapping& mapping :
          list_writable_mappings(fmt::format("/proc/{}", process_id), device)) {
-      if (          classify_process(process_id, 0, device, mapping.inode_number) ==
-              ProcessUse::kDirectReader) {
+      if (classify_process(process_id, 0, device, mapping.inode_number) ==
+          ProcessUse::kDirectReader) {
         numbers.insert(mapping.inode_number);
       }
     }
