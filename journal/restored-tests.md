@@ -23,6 +23,9 @@ Most relied on `writeback` or protocol 1.1, which are gone.
 `release_node_ignores_freeze` and `release_coordinator_breaks_freeze` had no such run. `downgrade_drops_pending_errors` stays deleted, since
 `downgrade_hides_lost_stores` and `downgrade_lifts_lost_lock_barrier` have its two cases.
 
+The three scenarios on fragmented space also run on a volume that is converted to format 2. `queued_ring_append_eintr` needed one success of 720. Each refused write must now
+succeed within 100 repetitions, and `queued_ring_append_gives_eintr` is the expected failure that accepts no `EINTR`. Requiring the success of the first repetition failed: 29 of 202 were refused again.
+
 ## Simulator
 
 | Allowance | Now | Result |
@@ -33,6 +36,7 @@ Most relied on `writeback` or protocol 1.1, which are gone.
 | Undecided searches pass during live upgrades | At most three, and another seed replaces each | The same |
 | Files are not compared after nodes have used undetectable damage | They always are | Seeds 1 to 125 pass |
 | The tests of pools and of killed overwrites end the quarantine | They also run without that, as expected failures | Both bugs show |
+| No sector is stale in the test of single sectors | One reverts to its content before the last changes | Of 150 seeds, 17 failed, all for an inode or a bucket, which is a known issue |
 
 `WriteThatWaitsForThePoolOfItsDeadSenderIsNotApplied` still ends the quarantine: without the pool, the write does not reach the check of its deadline.
 The history still has no times or permissions.

@@ -220,6 +220,21 @@ TEST_F(DeferredWriteTest, EmptyFileHasNoIntent) {
   EXPECT_EQ(read_lost_offset(), std::nullopt);
 }
 
+TEST_F(DeferredWriteTest, CrashWithAnUncommittedXattrMarksTheFile) {
+  start_deferring_cluster();
+  ASSERT_TRUE(start_appending());
+  cluster_->advance_clock(100ms);
+  const uint64_t commit_count = get_commit_count();
+  ASSERT_OK(get_writer().run_task(get_mount().change_xattr(file_, {"user.name", "value"})));
+  ASSERT_EQ(get_commit_count(), commit_count);
+  kill_node(0);
+  SimulatedNode& node = get_node(1);
+  require_value(node.open_file("/file"));
+  EXPECT_THAT(require_value(node.run_task(node.get_mount().read_xattrs(file_))),
+              testing::IsEmpty());
+  EXPECT_EQ(read_lost_offset(), 0);
+}
+
 TEST_F(DeferredWriteTest, OverwriteKeepsTheLoss) {
   start_deferring_cluster();
   ASSERT_TRUE(start_appending());

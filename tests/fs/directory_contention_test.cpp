@@ -69,7 +69,7 @@ class DirectoryContentionTest : public FilesystemTest {
 
   // Pauses a reader of the shared directories, and returns how long the other nodes need to publish
   // a file each if they start `delay` later.
-  Duration publish_after_node_loss(Duration delay) {
+  Duration publish_after_node_loss(Duration delay, bool has_cached_times = false) {
     create_directories({.node_count = 8});
     share_directory("/source");
     share_directory("/target");
@@ -81,6 +81,9 @@ class DirectoryContentionTest : public FilesystemTest {
       EXPECT_OK(get_node(0).unlink_file(path));
     }
     cluster_->advance_clock(1s);
+    if (has_cached_times) {
+      EXPECT_OK(get_node(kLostIndex).get_attributes(source_));
+    }
     get_node(kLostIndex).set_paused(true);
     cluster_->advance_clock(delay);
     const ProbeCounter probes;
@@ -136,6 +139,11 @@ TEST_F(DirectoryContentionTest, FewWritersLeaveSeveralNamesPerBucket) {
 // The node is a suspect within 1 s, and is evicted after 5 s.
 TEST_F(DirectoryContentionTest, NoSplitWaitsForTheIndexLockOfALostNode) {
   EXPECT_LT(publish_after_node_loss(/*delay=*/0s) / 1ms, 2500);
+}
+
+// The bound is the target for the files that a paused node has locked.
+TEST_F(DirectoryContentionTest, ChangesWaitOnlyForTheRecoveryOfALostNodeThatHasReadTheTimes) {
+  EXPECT_LT(publish_after_node_loss(/*delay=*/0s, /*has_cached_times=*/true) / 1ms, 7000);
 }
 
 // A request that queues meanwhile can be withdrawn twice, for 1.2 s in all.

@@ -326,6 +326,21 @@ TEST_P(OpenFileTest, WriterDropsItsCachedAttributesBeforeItWaitsForAWatcher) {
   finish_calls();
 }
 
+// Unlike in the tests above, the writer can lack a lock whose master is the watcher.
+TEST_P(OpenFileTest, SecondWriteSucceedsInTimeWhileAWatcherIsUnreachable) {
+  create_shared_file();
+  SimulatedNode& writer = get_node(clients_[0]);
+  ASSERT_OK(open_descriptor(clients_[1], kRead));
+  ASSERT_OK(writer.append_data(id_, kRecord));
+  cluster_->set_node_isolated(clients_[1], true);
+  const Duration start_time = cluster_->get_simulator().get_elapsed_time();
+  EXPECT_OK(writer.write_data(id_, 10, kRecord));
+  EXPECT_LE((cluster_->get_simulator().get_elapsed_time() - start_time) / 1ms, 12'000);
+  cluster_->set_node_isolated(clients_[1], false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_EQ(require_value(get_node(clients_[1]).get_attributes(id_)).size, 20);
+}
+
 TEST_P(OpenFileTest, WatchesFilesAcrossVersionChanges) {
   create_shared_file({.node_count = 3, .initial_protocol = kProtocol12});
   ASSERT_OK(open_descriptor(1, kRead));

@@ -1,4 +1,5 @@
 // One damaged sector gives no wrong result, needs no outage, and costs at most one file.
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "base/probe.h"
@@ -56,6 +57,11 @@ class DamageTrial {
     sectors_.record_only_reads();
     require_value(cluster_.start_all_nodes());
     require_value(read_tree_snapshot(cluster_.get_node(0)));
+    for (const auto& [structure, offsets] : sectors_.group_by_structure()) {
+      for (const uint64_t offset : offsets) {
+        old_sectors_[offset] = read_sector(offset);
+      }
+    }
     sectors_.record_only_writes();
     for (uint64_t count = 1 + generate_below(12); count > 0; --count) {
       change_random_file();
@@ -72,6 +78,28 @@ class DamageTrial {
       result = check_repaired_volume();
     }
     return result ? result : add_context(result.error(), description);
+  }
+
+  // Reverts one sector to its content before the last changes. Sets `structure` to its name.
+  Result<> run_stale_trial(std::string& structure) {
+    end_nodes();
+    std::map<std::string, std::vector<uint64_t>> changed_offsets;
+    for (const auto& [name, offsets] : sectors_.group_by_structure()) {
+      for (const uint64_t offset : offsets) {
+        if (old_sectors_.contains(offset) && old_sectors_[offset] != read_sector(offset)) {
+          changed_offsets[name].push_back(offset);
+        }
+      }
+    }
+    if (changed_offsets.empty()) {
+      return {};
+    }
+    structure = choose_element(changed_offsets).first;
+    const uint64_t offset = choose_element(changed_offsets[structure]);
+    cluster_.get_disk().write_image(offset, old_sectors_[offset]);
+    count_probe("sector_damage.stale." + structure);
+    TRY(check_damaged_volume());
+    return check_repaired_volume();
   }
 
   Result<> run_offline_trial() {
@@ -93,8 +121,12 @@ class DamageTrial {
   uint64_t generate_below(uint64_t limit) {
     return cluster_.get_simulator().get_random().generate_below(limit);
   }
-  auto& choose_element(auto& elements) {
+  template <typename Range>
+  std::ranges::range_reference_t<Range> choose_element(Range& elements) {
     return *std::next(elements.begin(), static_cast<ptrdiff_t>(generate_below(elements.size())));
+  }
+  Bytes read_sector(uint64_t offset) {
+    return cluster_.get_disk().read_image(offset, cluster_.get_superblock().sector_size);
   }
   SimulatedNode& choose_node() { return cluster_.get_node(generate_below(kNodeCount)); }
 
@@ -197,7 +229,7 @@ class DamageTrial {
     const auto& [structure, offsets] = choose_element(offsets_by_structure);
     const uint64_t offset = choose_element(offsets);
     SimulatedDisk& disk = cluster_.get_disk();
-    const Bytes original = disk.read_image(offset, cluster_.get_superblock().sector_size);
+    const Bytes original = read_sector(offset);
     Bytes sector = original;
     std::string_view kind;
     while (sector == original) {
@@ -303,6 +335,7 @@ class DamageTrial {
 
   SimulatedCluster cluster_;
   UsedSectors sectors_{cluster_};
+  std::map<uint64_t, Bytes> old_sectors_;  // By offset.
   VolumeState state_;
   std::map<std::string, ExpectedFile> expected_;  // By path. The root is "".
 };
@@ -329,6 +362,26 @@ TEST(SectorDamageTest, MediumErrorDoesNotStopTheOfflineRepair) {
   for (const uint64_t seed : selection.get_seeds()) {
     EXPECT_OK(DamageTrial(seed, /*format=*/2).run_offline_trial())
         << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+  }
+}
+
+// Expected failure for inodes and buckets: it is a known issue that their old versions are served.
+TEST(SectorDamageTest, StaleSectorGivesNoWrongResultAndNoOutage) {
+  const SeedSelection selection(1, 48);
+  std::vector<uint64_t> wrong_record_seeds;
+  for (const uint64_t seed : selection.get_seeds()) {
+    std::string structure;
+    const Result<> result = DamageTrial(seed, /*format=*/2).run_stale_trial(structure);
+    if (get_error_code(result) == kErrorWrongResult &&
+        (structure == "type_08" || structure == "type_10")) {
+      wrong_record_seeds.push_back(seed);
+    } else {
+      EXPECT_OK(result) << "stale " << structure << " with ROLLFS_SIMULATION_SEEDS=" << seed;
+    }
+  }
+  print_probe_counts();
+  if (selection.is_default()) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(wrong_record_seeds, testing::IsEmpty()), "is empty");
   }
 }
 

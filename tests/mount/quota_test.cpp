@@ -54,6 +54,8 @@ TEST_F(QuotaCommandTest, FullDirectoryShowsInEveryReport) {
         [&] { return testing::Value(run_on_mount(index, command).output, ContainsRegex(pattern)); },
         kRecoveryTimeout);
   };
+  EXPECT_THAT(run_on_mount(0, "status").output,
+              ContainsRegex("uses 100% of its quota of space|has not reported the usage"));
   EXPECT_TRUE(wait_for_output(0, "status",
                               "^health: +warning\n.*/shows/alpha uses 100% of its quota of space"));
   EXPECT_TRUE(wait_for_output(1, "metrics", "name=\"/shows/alpha\". 1572864\n"));

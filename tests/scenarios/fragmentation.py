@@ -1,28 +1,33 @@
 """The set-up of scenarios that need fragmented free space."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 
-from fault_cluster import BINARY, KIB, Cluster
+from fault_cluster import BINARY, KIB, Cluster, run_rollfs
 
-
-def restart_nodes(cluster: Cluster, node_count: int, *arguments: str) -> None:
-    """Stops all nodes, and starts the first `node_count` with `arguments`."""
-    for node in range(cluster.node_count):
-        cluster.control_node(node, "stop", check=False)
-    for node in range(node_count):
-        cluster.control_node(node, "start", *arguments)
+NODE_COUNT = 2
 
 
-def write_interleaved_files(cluster: Cluster, append_count: int) -> None:
-    """Gives the files "removed" and "kept" alternating blocks, on a volume at protocol 1.2."""
+@contextlib.contextmanager
+def start_fragmented_cluster(append_count: int, disk_format: int) -> Iterator[Cluster]:
+    """Gives the files "removed" and "kept" alternating blocks. Format 1 stays at protocol 1.2."""
     # The deferred commits of release 1.2.0 only shorten the set-up.
-    restart_nodes(cluster, 1, "--binary", os.environ["ROLLFS_1_2_0_BINARY"], "-o", "writeback")
-    with (
-        open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
-        open(cluster.get_path(0, "kept"), "wb", buffering=0) as kept,
-    ):
-        for _ in range(append_count):
-            removed.write(b"r" * 4 * KIB)
-            kept.write(b"k" * 4 * KIB)
-        os.fsync(kept.fileno())
-    restart_nodes(cluster, cluster.node_count, "--binary", BINARY)
+    arguments = ["--binary", os.environ["ROLLFS_1_2_0_BINARY"], "-o", "writeback"]
+    with Cluster(NODE_COUNT, "100G", arguments) as cluster:
+        with (
+            open(cluster.get_path(0, "removed"), "wb", buffering=0) as removed,
+            open(cluster.get_path(0, "kept"), "wb", buffering=0) as kept,
+        ):
+            for _ in range(append_count):
+                removed.write(b"r" * 4 * KIB)
+                kept.write(b"k" * 4 * KIB)
+            os.fsync(kept.fileno())
+        for node in range(NODE_COUNT):
+            cluster.control_node(node, "stop")
+        for node in range(NODE_COUNT):
+            cluster.control_node(node, "start", "--binary", BINARY)
+        if disk_format == 2:
+            run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+        assert cluster.wait_until_healthy()[0]["disk_format"] == disk_format
+        yield cluster

@@ -9,8 +9,8 @@ import multiprocessing
 import os
 import time
 
-from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, get_time, write_file
-from fragmentation import write_interleaved_files
+from fault_cluster import KIB, MIB, exit_with_verdict, get_time, write_file
+from fragmentation import start_fragmented_cluster
 
 APPEND_COUNT, FILE_COUNT, FILE_SIZE = 60_000, 50, 4 * MIB
 TIMEOUT_S = 120
@@ -29,9 +29,8 @@ def store_to_holes(directory: str) -> None:
         mapping.flush()
 
 
-def run_test() -> int:
-    with Cluster(2, "100G", ["-o", "max_protocol=1.2"]) as cluster:
-        write_interleaved_files(cluster, APPEND_COUNT)
+def run_test(disk_format: int = 1) -> int:
+    with start_fragmented_cluster(APPEND_COUNT, disk_format) as cluster:
         os.unlink(cluster.get_path(0, "removed"))
         time.sleep(10)
         process = multiprocessing.Process(target=store_to_holes, args=(cluster.get_path(0),))

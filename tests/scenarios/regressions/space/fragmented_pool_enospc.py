@@ -14,8 +14,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from typing import BinaryIO
 
-from fault_cluster import MIB, Cluster, exit_with_verdict
-from fragmentation import write_interleaved_files
+from fault_cluster import MIB, exit_with_verdict
+from fragmentation import start_fragmented_cluster
 
 IS_CONTROL = "--control" in sys.argv
 APPEND_COUNT = 60_000
@@ -32,9 +32,11 @@ def write_scratch_file(file: BinaryIO) -> str:
         return errno.errorcode[error.errno]
 
 
-def run_test() -> int:
-    with Cluster(2, "100G", ["-o", "max_protocol=1.2"]) as cluster, contextlib.ExitStack() as stack:
-        write_interleaved_files(cluster, APPEND_COUNT)
+def run_test(disk_format: int = 1) -> int:
+    with (
+        start_fragmented_cluster(APPEND_COUNT, disk_format) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         if not IS_CONTROL:
             os.unlink(cluster.get_path(0, "removed"))
         time.sleep(10)

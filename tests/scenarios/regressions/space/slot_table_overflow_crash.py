@@ -17,8 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
 from typing import BinaryIO
 
-from fault_cluster import MIB, Cluster, exit_with_verdict, read_file
-from fragmentation import write_interleaved_files
+from fault_cluster import MIB, exit_with_verdict, read_file
+from fragmentation import start_fragmented_cluster
 
 IS_CONTROL = "--control" in sys.argv
 APPEND_COUNT = 80_000
@@ -37,9 +37,11 @@ def write_scratch_file(file: BinaryIO, barrier: Barrier) -> str:
         return errno.errorcode[error.errno]
 
 
-def run_test() -> int:
-    with Cluster(2, "100G", ["-o", "max_protocol=1.2"]) as cluster, contextlib.ExitStack() as stack:
-        write_interleaved_files(cluster, APPEND_COUNT)
+def run_test(disk_format: int = 1) -> int:
+    with (
+        start_fragmented_cluster(APPEND_COUNT, disk_format) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         if not IS_CONTROL:
             os.unlink(cluster.get_path(0, "removed"))
         time.sleep(8)
