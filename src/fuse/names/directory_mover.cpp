@@ -61,6 +61,16 @@ void DirectoryMover::watch_directory(InodeId id) {
   }
 }
 
+void DirectoryMover::start_missed_move(InodeId id, NameView name) {
+  const InodeTable& table = dependencies_.table;
+  if (locator_ != nullptr && table.get_inode(table.find_inode(id)).has_reference) {
+    set_outdated_name(id, true);
+    const std::shared_ptr<NamePin> pin = dependencies_.pins.acquire_pin(id);
+    dependencies_.pins.add_name(*pin, name);
+    locator_->start_following(id, pin);
+  }
+}
+
 void DirectoryMover::watch_all_directories() {
   const InodeTable& table = dependencies_.table;
   for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < table.get_id_limit(); ++inode) {

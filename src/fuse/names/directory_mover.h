@@ -33,6 +33,9 @@ class DirectoryMover {
   void set_locator(DirectoryLocator& locator) { locator_ = &locator; }
   // Call after a lookup whose name is not cacheable, since a rename can be in progress.
   void watch_directory(InodeId id);
+  // Call when the lookup of a rename has found the directory `id` under a new `name`. That lookup
+  // cannot move the dentry, although a revalidation may have given the table this name.
+  void start_missed_move(InodeId id, NameView name);
   // Call after a rejoin or a handover, before any request is served.
   void watch_all_directories();
   // Call when the abandoned `request` has ended. The kernel has unhashed the dentries of a rename.

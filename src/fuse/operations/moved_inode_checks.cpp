@@ -180,7 +180,10 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
   }
   retries_.begin_retry(thread_id, {name, other_names.front()});
   if (is_directory) {
-    metadata_cache_.get_name_pins().record_actual_name(file.id, name);
+    if (!metadata_cache_.get_name_pins().record_actual_name(file.id, name) &&
+        caller.is_renaming == true) {
+      directory_mover_.start_missed_move(file.id, name);
+    }
     if (caller.is_renaming) {
       CO_TRY(co_await lock_parents(thread_id, name.parent, std::move(parents)));
     }
