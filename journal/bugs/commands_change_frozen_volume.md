@@ -15,7 +15,9 @@ A node of 1.3.0 does not take it: its writer leaves the file unsealed until its 
 Holding the FLUSH was built first (a6e02071) and undone: it does not show the access mode, so [readers waited](freeze_blocks_close_of_reader.md) too.
 One lock for the whole volume was rejected, since a running `open` with `O_CREAT` could wait for it while the freeze waits for that call.
 
+A tester, a model, found a fault in the first version: the `open` of a killed process kept waiting, so its node could not unmount cleanly and lost its held seals. The wait now ends with its call.
+
 **Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout. The `open` of an existing, unsealed file in a marked directory for writing
 takes one more lock (counted). A node that fails or rejoins during a freeze leaves its held files unsealed. The reclaim of orphans still continues.
 
-**Test:** `regressions/backup/commands_wait_for_thaw.py`, `commands_change_frozen_volume.py` and `open_overtakes_held_seal.py`.
+**Test:** `regressions/backup/commands_wait_for_thaw.py`, `commands_change_frozen_volume.py`, `open_overtakes_held_seal.py` and `killed_open_blocks_frozen_unmount.py`.

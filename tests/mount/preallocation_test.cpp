@@ -16,7 +16,8 @@ TEST_F(PreallocationTest, RangeCanBeWrittenRepeatedlyOnAFullVolume) {
   EXPECT_EQ(get_attributes(file).st_blocks * 512, kSize);
   EXPECT_EQ(get_attributes(get_path(1, "file")).st_size, kSize / 2);
   const uint64_t free_size = get_free_size(get_path(0));
-  EXPECT_EQ(free_size, initial_free_size - kSize);
+  constexpr size_t kLeafSize = 12 * kKiB;  // Three extent nodes, for the checksums.
+  EXPECT_EQ(free_size, initial_free_size - kSize - kLeafSize);
 
   const FileDescriptor filler = open_file(get_path(0, "filler"), O_WRONLY | O_CREAT);
   ASSERT_EQ(::posix_fallocate(filler.get(), 0, static_cast<off_t>(free_size)), 0);

@@ -3,6 +3,8 @@
 #include "base/probe.h"
 #include "dlm/lock_watch.h"
 #include "fs/inode/seal_state.h"
+#include "runtime/cancellation.h"
+#include "runtime/combinators.h"
 
 namespace rollfs {
 namespace {
@@ -32,6 +34,20 @@ WatcherList complete_watchers(const Volume& volume, WatcherList watchers) {
   return watchers;
 }
 
+// The wait can last until the thaw, so the call of a killed process must leave it.
+Task<Result<>> wait_for_held_seal(const Volume& volume, InodeId id) {
+  constexpr Duration kCancellationPollInterval = 2s;
+  while (!co_await IsCancelled()) {
+    const Result<LockGuard> guard = co_await run_with_timeout(
+        volume.get_loop(), kCancellationPollInterval,
+        volume.locks.acquire(make_seal_lock_name(id), LockMode::kProtectedRead));
+    if (guard || guard.error().code != ETIMEDOUT) {
+      co_return guard ? Result<>() : Failure(guard.error());
+    }
+  }
+  co_return make_error(ECANCELED);
+}
+
 }  // namespace
 
 UseExclusion::UseExclusion(Volume& volume, InodeCache& inodes, ReferenceTable& references,
@@ -50,10 +66,7 @@ Task<Result<>> UseExclusion::check_use(InodeId id, ExclusiveUse use) {
   InodeFields fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
   if (use == ExclusiveUse::kWrite && fields.seals_on_close) {
     inode_guard = {};  // A held seal needs it.
-    {
-      const LockGuard seal_guard =
-          CO_TRY(co_await volume_.locks.acquire(make_seal_lock_name(id), LockMode::kProtectedRead));
-    }
+    CO_TRY(co_await wait_for_held_seal(volume_, id));
     inode_guard =
         CO_TRY(co_await volume_.lock(LockType::kInode, id.number, LockMode::kProtectedRead));
     fields = CO_TRY(co_await inodes_.read_stat_fields(id, inode_guard));
