@@ -171,27 +171,30 @@ std::set<RecordNumber> scan_direct_readers(dev_t device) {
 }  // namespace
 
 void DroppedPageMonitor::check_inherited_files() {
-  is_checking_inherited_files_ = true;
-  tasks_.spawn(scan_inherited_files());
-}
-
-Task<> DroppedPageMonitor::scan_inherited_files() {
-  std::map<RecordNumber, InodeId> files;
+  constexpr Duration kScanTimeout = 25s;
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
-      files[state.id.number] = state.id;
+      inherited_files_[inode] = state.id;
     }
   }
-  if (!files.empty()) {
-    const std::set<RecordNumber> numbers =
-        co_await call_on_worker(workers_, std::bind_front(scan_direct_readers, device_number_));
-    for (const RecordNumber number : numbers) {
-      if (const auto file = files.find(number); file != files.end()) {
-        report_possible_loss(file->second, "the daemon that watched them has crashed");
-      }
+  if (!inherited_files_.empty()) {
+    const TimePoint now = workers_.get_reactor().get_environment().loop.get_time();
+    tasks_.spawn(scan_inherited_files(now + kScanTimeout));
+  }
+}
+
+Task<> DroppedPageMonitor::scan_inherited_files(TimePoint deadline) {
+  const auto numbers = std::make_shared<std::set<RecordNumber>>();
+  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
+      [numbers, device = device_number_] { *numbers = scan_direct_readers(device); });
+  const bool is_complete = co_await job->wait_until(deadline);
+  for (const auto& [inode, id] : std::exchange(inherited_files_, {})) {
+    if (!is_complete) {
+      report_possible_loss(id, "the scan of /proc after a crash of the daemon has timed out");
+    } else if (numbers->contains(id.number)) {
+      report_possible_loss(id, "the daemon that watched them has crashed");
     }
   }
-  is_checking_inherited_files_ = false;
   scan_finished_.notify_all();
 }
 

@@ -53,7 +53,7 @@ class DroppedPageMonitor {
   [[nodiscard]] bool is_scanning(KernelInodeId inode) const {
     return scans_.contains(inode) || awaits_inherited_scan(inode);
   }
-  [[nodiscard]] bool is_idle() const { return scans_.empty() && !is_checking_inherited_files_; }
+  [[nodiscard]] bool is_idle() const { return scans_.empty() && inherited_files_.empty(); }
   // Returns when the scans for the pages that were dropped so far have ended.
   Task<> wait_for_scans(KernelInodeId inode);
 
@@ -80,9 +80,9 @@ class DroppedPageMonitor {
   };
 
   [[nodiscard]] bool awaits_inherited_scan(KernelInodeId inode) const {
-    return is_checking_inherited_files_ && table_.get_inode(inode).read_write_count > 0;
+    return inherited_files_.contains(inode);
   }
-  Task<> scan_inherited_files();
+  Task<> scan_inherited_files(TimePoint deadline);
   void start_scan(KernelInodeId inode, const File& file);
   Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);
 
@@ -94,7 +94,7 @@ class DroppedPageMonitor {
   std::map<KernelInodeId, File> files_;
   std::map<KernelInodeId, Scans> scans_;
   uint64_t last_drop_number_ = 0;
-  bool is_checking_inherited_files_ = false;
+  std::map<KernelInodeId, InodeId> inherited_files_;  // Until their scan has ended.
   WaitQueue scan_finished_;
   TaskScope tasks_;
 };
