@@ -8,9 +8,13 @@
 
 **Fix:** In part. The worker first counts the dirty pages with `cachestat`. Up to 4 MiB of them are dropped and collected for one commit, as in a small file.
 
-**Still open:** more dirty pages, and the write-backs that drop no page: those of `msync`, `fsync`, `stat`, `rename` and the kernel's own. Other threads can
+A small file without a lock was exempt from the flush after its first `msync` or `fsync`, [for speed](crash_tears_stores.md), and so tore in the next one. That exemption is removed.
+With a file of 1 MiB, 300 rounds of one store and `msync` took 1.3 s before and 0.7 s after, and in two processes at once 0.8 s and 1.2 s (one run each, at a load average of 70,
+so within the noise). Each `msync` now drops the pages, so a program that uses the whole file reloads it; that was measured earlier as 6 to 100 times slower.
+
+**Still open:** more than 4 MiB of dirty pages, and in a larger file the write-backs that drop no page: those of `msync`, `fsync`, `stat`, `rename` and the kernel's own. Other threads can
 store during those, so one commit would not make them a prefix. Dropping the pages first would make each `msync` reload the mapping. That was not attempted.
 
 **Cost:** Such a flush takes one request per dirty page, up to 1,024, instead of one per run (counted).
 
-**Test:** `regressions/mapping/crash_tears_large_mapping.py`, and `known_issues/data/crash_tears_synchronized_mapping.py` for the rest.
+**Test:** `regressions/mapping/crash_tears_large_mapping.py`, and `crash_tears_synchronized_mapping.py`. `known_issues/data/crash_tears_large_synchronized_mapping.py` shows the rest.

@@ -19,6 +19,6 @@ log. Each freed block can change another sector of that table, and an entry must
 confirmed.
 
 **Cost.** A write-back drops the pages of a small file. That made an `msync` loop 6 times slower, and 100 times
-beside a second one, so an unlocked file is exempt after its first `msync` or `fsync`.
+beside a second one, so an unlocked file was exempt after its first `msync` or `fsync`, until [that tore files](crash_tears_large_mapping.md).
 
 **Test.** `regressions/crash_tears_stores.py`, `kill_during_munmap.py`.

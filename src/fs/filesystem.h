@@ -519,11 +519,11 @@ class Filesystem {
   // record_write_intent(), and must not delay a recall.
   virtual Task<Result<>> prepare_write_intent(InodeId /*id*/) { co_return {}; }
   // Commits in a pinned file that the mount `mount_tag` may have uncommitted data of it, until
-  // unpin_file(). If the node fails meanwhile, that counts as record_data_loss(). Needs format 2.
+  // unpin_file(). If the node fails meanwhile, that counts as record_data_loss().
   virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
     co_return {};
   }
-  // The mount has lost no data in that failure. This and the next three need no reference.
+  // The mount has lost no data in that failure. Needs format 2. This and the next three need no reference.
   virtual Task<Result<>> withdraw_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
     co_return {};
   }

@@ -66,20 +66,17 @@ Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
     co_return {};
   }
   std::optional<MappingIntent>& intent = inode->own_write_intent;
-  if (!intent || !intent->mark) {
+  if (!intent) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     if (!pins_.contains(id) || shared_pins_.contains(id) || inodes_.find(id.number) != inode) {
       co_return {};
     }
     intent = MappingIntent{.mount_tag = mount_tag};
-    if (!volume_.has_format_2()) {  // The conversion of the record stores the intent.
-      co_return {};
-    }
     inode->modify_unversioned_fields();
     intent->mark = volume_.log.get_commit_mark();
   }
   // Only a link can publish an orphan, and its commit includes the intent.
-  if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(*intent->mark)) {
+  if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(intent->mark)) {
     count_probe("fs.write_intent_committed");
     CO_TRY(co_await volume_.log.commit());
   }
@@ -92,7 +89,6 @@ Task<Result<>> FileData::clear_write_intent(const std::shared_ptr<Inode>& inode)
   }
   return and_then(volume_.log.wait_for_capacity(), [this, inode] {
     if (!pins_.contains(inode->get_id()) && std::exchange(inode->own_write_intent, {}) &&
-        (volume_.has_format_2() || inode->get_fields().has_format_2) &&
         inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
       inode->modify_unversioned_fields();
     }

@@ -151,7 +151,7 @@ void Inode::serialize() {
   fields_.xattr_checksum = pointer.checksum;
   fields_.xattr_birth_epoch = xattrs.get_birth_epoch();
   InodeFields stored = fields_;
-  if (own_write_intent && stored.write_intent == 0) {
+  if (own_write_intent && stored.write_intent == 0 && stored.has_format_2) {
     stored.write_intent = own_write_intent->mount_tag;
   } else if (own_write_intent) {
     stored.data_loss = DataLoss::kUnreported;

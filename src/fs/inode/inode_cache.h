@@ -49,10 +49,10 @@ struct DeferralState {
 };
 
 // This node may have writable pages of the file. Only the record shows that, not the fields: as its
-// write intent, or as DataLoss::kUnreported while it has the intent of a failed node.
+// write intent, or as DataLoss::kUnreported while it has the intent of a failed node or format 1.
 struct MappingIntent {
   uint32_t mount_tag = 0;
-  std::optional<WriteAheadLog::CommitMark> mark;  // Format 1 cannot store the intent.
+  WriteAheadLog::CommitMark mark;
 };
 
 class HoleReservation;

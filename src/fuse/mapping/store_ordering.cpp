@@ -147,9 +147,6 @@ Task<Result<>> WritablePages::commit_earlier_stores(const Request& request) {
       CO_TRY(co_await flush_file(inode));
     }
     if (request.header.opcode == FUSE_FSYNC) {
-      if (File* file = find_file(request.header.nodeid)) {
-        file->was_synchronized = true;
-      }
       CO_TRY(co_await services_.errors.prepare_report(request));
     }
   } else if (request.header.opcode == FUSE_LINK) {

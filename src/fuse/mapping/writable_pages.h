@@ -225,7 +225,6 @@ class WritablePages {
     size_t priority_read_count = 0;  // READs that have waited, and that new changes wait for.
     bool is_flushing = false;
     bool is_recalled = false;
-    bool was_synchronized = false;  // By msync() or fsync().
     uint64_t write_back_count = 0;
     uint64_t flush_count = 0;      // Finished flushes.
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.

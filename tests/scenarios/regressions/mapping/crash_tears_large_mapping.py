@@ -2,7 +2,7 @@
 
 In a loop, each job on node 1 locks a byte, stores a generation number to 256 scattered pages of a
 file of 8 MiB, and unlocks. The node is killed. --msync uses a file of 2 MiB, no lock, and msync
-instead of the unlock. --control uses a file of 2 MiB with the lock.
+instead of the unlock. --large keeps the 8 MiB for that. --control uses a file of 2 MiB with the lock.
 """
 
 import contextlib
@@ -18,7 +18,8 @@ from multiprocessing.synchronize import Barrier, Event
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, write_file
 
 USES_MSYNC = "--msync" in sys.argv
-SIZE = 2 * MIB if "--control" in sys.argv or USES_MSYNC else 8 * MIB
+IS_SMALL = "--control" in sys.argv or (USES_MSYNC and "--large" not in sys.argv)
+SIZE = 2 * MIB if IS_SMALL else 8 * MIB
 JOB_COUNT, PAGE_COUNT = 16, 256
 OFFSETS = random.Random(1).sample(range(0, SIZE, SIZE // PAGE_COUNT), PAGE_COUNT)
 
