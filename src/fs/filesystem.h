@@ -523,7 +523,8 @@ class Filesystem {
   virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
     co_return {};
   }
-  // The mount has lost no data in that failure. Needs format 2. This and the next three need no reference.
+  // The mount has lost no data in that failure. Needs format 2. This and the next three need no
+  // reference.
   virtual Task<Result<>> withdraw_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
     co_return {};
   }

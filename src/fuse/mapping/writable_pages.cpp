@@ -167,8 +167,7 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
     return;
   }
   // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
-  if (is_watched ? file->data_end <= Filesystem::kMaxAtomicStoreSize
-                                            : is_shared_memory(*file)) {
+  if (is_watched ? file->data_end <= Filesystem::kMaxAtomicStoreSize : is_shared_memory(*file)) {
     start_flush(*file);  // Collects the other dirty pages for the same commit.
   }
   services_.writer.queue_write_back(request, file->data_end);

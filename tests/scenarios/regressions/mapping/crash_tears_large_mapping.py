@@ -2,7 +2,8 @@
 
 In a loop, each job on node 1 locks a byte, stores a generation number to 256 scattered pages of a
 file of 8 MiB, and unlocks. The node is killed. --msync uses a file of 2 MiB, no lock, and msync
-instead of the unlock. --large keeps the 8 MiB for that. --control uses a file of 2 MiB with the lock.
+instead of the unlock. --large keeps the 8 MiB for that.
+--control uses a file of 2 MiB with the lock.
 """
 
 import contextlib
