@@ -24,7 +24,7 @@ The other users of these scans already failed safely: the punch reports a possib
 A first draft tested the `st_blksize` of the overlay's root. That shows only the upper layer, so the scans for read-only mappings would still have blocked.
 
 **Still possible:** `maps` itself waits for the address space before Linux 6.17, and later while a listed mapping is being changed. `map_files` waits for a deleted file of
-any overlay. Such a process can cause a needless mark after a real loss, or a needless `EIO` after a punch under a mapping, but no success.
+any overlay, unless it is mapped writable and its directory still exists. Such a process can cause a needless mark after a real loss, or a needless `EIO` after a punch under a mapping, but no success.
 
 **Cost:** A scan after a fault takes up to four short jobs per process instead of one long job. Nothing changes without a fault.
 

@@ -50,11 +50,19 @@ bool may_be_overlay(pid_t thread_id, dev_t device) {
 }
 
 // The mapping keeps its path in the cache. An overlay reports the st_blksize of the file's layer.
-bool is_foreign_file(pid_t thread_id, const FileMapping& mapping) {
-  const FileDescriptor file = open_cached_path(thread_id, mapping.path);
-  const CachedStatus status = get_cached_status(fmt::format("/proc/thread-self/fd/{}", file.get()));
-  return status.is_regular_file && status.inode_number == mapping.inode_number &&
-         status.block_size < kMinReportedBlockSize;
+// A writable file, which can be deleted, is in the upper layer, and so is its directory.
+bool is_foreign_file(pid_t thread_id, const FileMapping& mapping, dev_t device) {
+  const auto read_status = [&](const std::string& path) {
+    const FileDescriptor file = open_cached_path(thread_id, path);
+    return get_cached_status(fmt::format("/proc/thread-self/fd/{}", file.get()));
+  };
+  if (const CachedStatus file = read_status(mapping.path);
+      file.is_regular_file && file.inode_number == mapping.inode_number) {
+    return file.block_size < kMinReportedBlockSize;
+  }
+  const CachedStatus directory = read_status(std::filesystem::path(mapping.path).parent_path());
+  return mapping.is_shared_and_writable && directory.device == device &&
+         directory.block_size < kMinReportedBlockSize;
 }
 
 }  // namespace rollfs

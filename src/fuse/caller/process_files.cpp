@@ -50,6 +50,7 @@ bool was_opened_for_writing(const std::string& link) {
 struct MappingLine {
   FileMapping mapping;
   pid_t thread_id = 0;
+  dev_t device = 0;
   bool is_on_device = false;
   // In map_files. Unlike `maps`, it waits for the address space, which a process can keep locked in
   // a call to any mount.
@@ -95,7 +96,8 @@ std::vector<MappingLine> read_mapping_lines(const std::filesystem::path& process
       // The directory of a thread has map_files only directly below /proc.
       std::string link = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_name,
                                      mapping.begin_address, mapping.end_address);
-      result.push_back({std::move(mapping), thread_id, is_on_device, std::move(link)});
+      result.push_back(
+          {std::move(mapping), thread_id, entry->first, is_on_device, std::move(link)});
     }
   }
   return result;
@@ -106,7 +108,7 @@ bool resolve_mapping(MappingLine& line, dev_t device) {
   if (line.is_on_device) {
     return true;
   }
-  if (is_foreign_file(line.thread_id, line.mapping)) {
+  if (is_foreign_file(line.thread_id, line.mapping, line.device)) {
     return false;
   }
   const CachedStatus file = identify_file(line.link, device);
