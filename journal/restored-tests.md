@@ -26,11 +26,13 @@ Most relied on `writeback` or protocol 1.1, which are gone.
 The three scenarios on fragmented space also run on a volume that is converted to format 2. `queued_ring_append_eintr` needed one success of 720. Each refused write must now
 succeed within 100 repetitions, and `queued_ring_append_gives_eintr` is the expected failure that accepts no `EINTR`. Requiring the success of the first repetition failed: 29 of 202 were refused again.
 
+`contended_renames` accepts `ESTALE` for 2 exchanges between two parents plus 2% of them, instead of 20%. The unmount and the crash of an adopter were options that no test used, and are now scenarios.
+
 ## Simulator
 
 | Allowance | Now | Result |
 |---|---|---|
-| A crash may undo returned changes of names | Removed, with the model of undoable changes | All default seeds pass |
+| A crash may undo returned changes of names | Removed, with the model of undoable changes | All default seeds pass, as do seeds 37 to 200, and 7 to 80 with snapshots |
 | Any forwarded write may have an unknown outcome | Only on format 1, with disk errors, or after 25 s | The same |
 | With snapshots, every call but a read may give `ENOSPC` | Only a change, while a snapshot can exist | The same |
 | Undecided searches pass during live upgrades | At most three, and another seed replaces each | The same |

@@ -18,8 +18,8 @@ from collections import Counter
 from fault_cluster import Cluster, exit_with_verdict, get_time
 
 NODE_COUNT, WORKER_COUNT, DURATION = 3, 6, 3
-MAX_ESTALE_SHARE = 0.2  # Between two parents.
-MAX_ESTALE_COUNT = 2  # Within one parent.
+MAX_ESTALE_SHARE = 0.02  # In addition, between two parents. About 1 in 3,000 was measured.
+MAX_ESTALE_COUNT = 2
 AT_FDCWD, RENAME_NOREPLACE, RENAME_EXCHANGE = -100, 1, 2
 
 
@@ -65,9 +65,8 @@ def check_case(
     has_moved = os.path.exists(paths[0][1]) and os.stat(paths[0][1]).st_ino == inode_number
     balance = counts["forward"] - counts["backward"]
     if flags == RENAME_EXCHANGE:
-        estale_limit = (
-            MAX_ESTALE_SHARE * counts.total() if target_parent == "other" else max_estale_count
-        )
+        share = MAX_ESTALE_SHARE if target_parent == "other" else 0
+        estale_limit = max_estale_count + share * counts.total()
         if kind == "directory" and counts["ESTALE"] <= estale_limit:
             print(f"{case}: tolerated ESTALE count={counts.pop('ESTALE', 0)} {estale_limit=:.0f}")
         is_correct = balance % 2 == has_moved and counts.keys() <= {"forward", "backward"}

@@ -1,7 +1,6 @@
 """An open, unlinked file survives its daemon's restart, also if the adopter is upgraded meanwhile.
 
---unmount starts to unmount the adopter instead, and --crash crashes its daemon. --control leaves
-the adopter running.
+--control leaves the adopter running.
 """
 
 import errno
@@ -14,10 +13,10 @@ from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_roll
 from node_log import wait_for_log_line
 
 
-def restart_adopter(cluster: ControlledCluster, adopter_process_id: int) -> None:
-    if "--unmount" in sys.argv:
+def restart_adopter(cluster: ControlledCluster, adopter_process_id: int, method: str) -> None:
+    if method == "unmount":
         os.kill(adopter_process_id, signal.SIGTERM)
-    elif "--crash" in sys.argv:
+    elif method == "crash":
         cluster.control_node(0, "crash")
         wait_for_log_line(cluster, 0, b"has rejoined")
     else:
@@ -25,7 +24,7 @@ def restart_adopter(cluster: ControlledCluster, adopter_process_id: int) -> None
         cluster.controller.apply(run_rollfs, arguments)
 
 
-def main() -> int:
+def main(method: str = "upgrade") -> int:
     with ControlledCluster(2) as cluster:
         adopter_process_id, process_id = (node["pid"] for node in cluster.wait_until_healthy())
         descriptor = os.open(cluster.get_path(1, "scratch"), os.O_RDWR | os.O_CREAT)
@@ -38,7 +37,7 @@ def main() -> int:
             wait_for_log_line(cluster, 0, b"is recovered")
             time.sleep(1)
             if "--control" not in sys.argv:
-                restart_adopter(cluster, adopter_process_id)
+                restart_adopter(cluster, adopter_process_id, method)
             time.sleep(2)
         finally:
             os.kill(process_id, signal.SIGKILL)
