@@ -1,11 +1,13 @@
-# The tree of a deleted quota escapes the quota above it (open)
+# The tree of a deleted quota escaped the quota above it
 
 **Found by** a tester, a model.
 
-**Symptom.** `quota delete --project` succeeds while the inode of the quota's top directory is damaged. After the repair, the files below it count toward no limit.
+**Symptom.** `quota delete --project` succeeded while the inode of the quota's top directory was damaged. After the repair, the files below it counted toward no limit.
 
-**Cause.** The command treats a damaged directory as gone, and erases the limit without moving its files to the project above.
+**Cause.** The command treated a damaged directory as gone, and erased the limit without moving its files to the project above.
 
-**Fix.** None yet, and none was tried. A refusal would also block the deletion of a quota whose directory has lost both its name and its inode, for which the option exists.
+**Fix.** It fails, and names the repair.
 
-**Test.** `tests/scenarios/known_issues/repair/deleted_project_escapes_parent_quota.py`, an expected failure.
+**Cost.** The quota of a directory that has lost both its name and its inode can be deleted only after `fsck --repair`, since the online repair does not find it.
+
+**Test.** `tests/scenarios/regressions/damage/deleted_project_escapes_parent_quota.py`.

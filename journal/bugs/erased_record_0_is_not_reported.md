@@ -11,6 +11,6 @@ and its rewrites of the superblock. A node then treats an unwritten record as da
 
 Failing every write until the repair was rejected: one sector would stop the whole volume for the sake of its limits.
 
-**Cost.** One write of the superblock per volume. The limits are still not enforced until `fsck --repair` or `quota set`.
+**Cost.** One write of the superblock per volume. The limits are still not enforced until `fsck --repair`.
 
 **Test.** `tests/scenarios/regressions/damage/erased_record_0_is_not_reported.py`.

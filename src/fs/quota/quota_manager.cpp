@@ -20,7 +20,7 @@ constexpr Duration kGrantTimeout = 2s;
 // After this long, a call accepts the collections that other calls have started since its own
 // start, so that a queue of refused calls drains.
 constexpr Duration kCollectionTimeout = 5s;
-// After this many waits, a call keeps its reservations, so that recalls cannot starve it.
+// After this many waits, a call keeps its account locks, so that recalls cannot starve it.
 constexpr int kMaxUnreservedWaitCount = 8;
 // Exceeds the time for which a call waits for reclaimed space.
 constexpr Duration kReservationTimeout = 5s;
@@ -191,19 +191,38 @@ Task<Result<QuotaReservation>> QuotaManager::wait_and_reserve(QuotaCharge charge
     CO_TRY(co_await load_limits());
     const QuotaKey key = missing_keys.back();
     if (!reservation.try_add_owner(key)) {
-      if (++wait_count <= kMaxUnreservedWaitCount) {
-        reservation = QuotaReservation(ledger_, charge.amount);
-        missing_keys.assign(charge.owners.begin(), charge.owners.end());
+      reservation = QuotaReservation(ledger_, charge.amount);
+      missing_keys.assign(charge.owners.begin(), charge.owners.end());
+      if (++wait_count > kMaxUnreservedWaitCount) {
+        co_return co_await reserve_under_locks(charge);
       }
-      CO_TRY(co_await reserve_for_owner(reservation, key, charge.amount));
+      std::ignore = CO_TRY(co_await reserve_for_owner(reservation, key, charge.amount));
     }
     std::erase(missing_keys, key);
   }
   co_return reservation;
 }
 
-Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, QuotaKey key,
-                                               QuotaAmount amount) {
+// Keeps the lock of each reserved account, so that no collection counts the incomplete reservation
+// or waits for it. The order of the keys prevents a deadlock.
+Task<Result<QuotaReservation>> QuotaManager::reserve_under_locks(QuotaCharge charge) {
+  count_probe("fs.quota_reserved_under_locks");
+  const std::set<QuotaKey> keys(charge.owners.begin(), charge.owners.end());
+  std::vector<LockGuard> guards;
+  QuotaReservation reservation(ledger_, charge.amount);
+  for (const QuotaKey key : keys) {
+    CO_TRY(co_await load_limits());
+    if (ledger_.get_limits().contains(key)) {
+      guards.push_back(CO_TRY(co_await reserve_for_owner(reservation, key, charge.amount)));
+    } else {
+      reservation.add_owner(key);
+    }
+  }
+  co_return reservation;
+}
+
+Task<Result<LockGuard>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, QuotaKey key,
+                                                        QuotaAmount amount) {
   ledger_.add_demand(key, amount);
   const ScopeExit end_demand([&] { ledger_.add_demand(key, -amount); });
   std::optional<TimePoint> recall_time;  // The first recall can wait for a whole recovery.
@@ -225,7 +244,7 @@ Task<Result<>> QuotaManager::reserve_for_owner(QuotaReservation& reservation, Qu
       CO_TRY(co_await merge_accounts({key}));
     }
     if (reservation.try_add_owner(key)) {
-      co_return {};
+      co_return guard;
     }
     if (co_await IsCancelled()) {
       co_return make_error(EINTR);

@@ -140,7 +140,14 @@ Task<Result<>> QuotaService::delete_project_limit(uint32_t project_id) {
   if (const auto limit = stored.limits.find(key); limit != stored.limits.end()) {
     const InodeId id = limit->second.directory;
     const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
-    if (!fields && fields.error().code != ESTALE && !is_damage(fields.error())) {
+    if (!fields && is_damage(fields.error())) {
+      co_return make_error(kErrorCorrupt,
+                           "the top directory of project {} is damaged, so its tree cannot join "
+                           "the quota above it; run `rollfs scrub start --repair` first, or "
+                           "`rollfs fsck --repair` if the damage remains",
+                           project_id);
+    }
+    if (!fields && fields.error().code != ESTALE) {
       co_return Failure(fields.error());
     }
     if (fields && fields->is_project_root && fields->project_id == project_id &&

@@ -141,6 +141,13 @@ Task<Result<>> SystemFiles::update_file(SystemFile file,
   if (bytes == stored.content.bytes && !stored.content.damage) {
     co_return co_await volume_.commit_record(kSystemRecord);
   }
+  // The repair searches for the earlier content only while the pointer is marked as lost.
+  if (stored.record.at(static_cast<size_t>(file)) == kLostPointer && cached->second.empty() &&
+      !bytes.empty()) {
+    co_return make_error(kErrorCorrupt,
+                         "record 0 is damaged, and this change would discard what it pointed to; "
+                         "run `rollfs fsck --repair` first");
+  }
   co_return co_await store_file(file, std::move(stored), bytes.size(), 0,
                                 [&bytes](Reservation&) { return Bytes(bytes); });
 }

@@ -1,7 +1,7 @@
 """After `quota delete --project`, the tree counts toward the quota above it.
 
-The inode of the top directory is damaged, so `quota list` shows `(project 2)`. The online repair
-recreates it after the deletion. --control omits the damage.
+The inode of the top directory is damaged, so `quota list` shows `(project 2)`. The deletion may
+fail until the online repair has recreated it. --control omits the damage.
 """
 
 import os
@@ -24,10 +24,11 @@ def main() -> int:
             flip_bit(cluster, Layout(cluster).get_record_offset(number) + 100)
         cluster.control_node(0, "start")
         print(run_rollfs("quota", "list", root).stdout, end="")
-        print(
-            "delete:", run_rollfs("quota", "delete", root, "--project", 2, check=False).returncode
-        )
+        result = run_rollfs("quota", "delete", root, "--project", 2, check=False)
         run_rollfs("scrub", "start", root, "--repair", "--wait")
+        if result.returncode != 0:
+            assert "--repair" in result.stderr, result
+            run_rollfs("quota", "delete", root, "--project", 2)
         run_rollfs("quota", "check", root, "--repair")
         actual = is_limited(f"{show}/shot")
         print(run_rollfs("quota", "list", root).stdout, end="")
