@@ -104,7 +104,8 @@ class QuotaManager : private LockHooks {
   Task<Result<QuotaReservation>> wait_and_reserve(QuotaCharge charge);
   Task<Result<QuotaReservation>> reserve_under_locks(QuotaCharge charge);
   // Returns the lock of `key`.
-  Task<Result<LockGuard>> reserve_for_owner(QuotaReservation& reservation, QuotaKey key, QuotaAmount amount);
+  Task<Result<LockGuard>> reserve_for_owner(QuotaReservation& reservation, QuotaKey key,
+                                            QuotaAmount amount);
   Task<Result<QuotaAccounts>> read_accounts(std::vector<QuotaKey> keys);
   Task<Result<LockGuard>> lock_account(QuotaKey key, LockMode mode);
   // No node has a grant of `key` while the result exists.
