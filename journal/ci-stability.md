@@ -22,3 +22,12 @@ Three tests became unsteady through new fixes, and each showed a bug of the prod
 
 On a fresh machine, the packages of the tests could upgrade the system's headers after the build. They are now installed
 first, and a changed package removes the precompiled headers.
+
+## A session in the test's process
+
+`AttributeCoherenceTest.SeekToTheEndSeesGrowthAlthoughItsReplyIsDiscarded` hung in 3 of about 1,600 runs under load. Its page fault overlaps a size update, so the kernel
+repeats it with the address space locked for reading. A starting or ending thread then queues for that lock, and the session's `FUSE_NOTIFY_STORE` queues behind it.
+A real daemon has its own address space. The load now runs in a child, and 1,600 runs passed. While it hung, tests that read `/proc` hung too.
+
+`NodeFailureTest.FencedNodeWritesNothingAfterItResumes` required a write that the disk rejects. A node now checks its key after a pause, and sent none in 7 of 20 runs.
+The first guess, a heartbeat from before the pause, was wrong. The test accepts either refusal, and still asserts that nothing is written.

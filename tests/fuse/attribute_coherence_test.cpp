@@ -156,14 +156,14 @@ TEST_F(AttributeCoherenceTest, PermissionCheckSeesANewModeAlthoughEveryGetattrIs
 TEST_F(AttributeCoherenceTest, SeekToTheEndSeesGrowthAlthoughItsReplyIsDiscarded) {
   const PrivateMapping mapping(file_, 1);
   resize_remotely(20);
-  EXPECT_EQ(mapping.read_byte(0), '0');
+  EXPECT_EQ(mapping.read_byte_in_child(0), '0');
   auto offset =
       start_blocked_call("get_attributes", [&] { return ::lseek(file_.get(), 0, SEEK_END); });
   await_on_loop([&] { return session_->invalidate_pages(id_); });
   resize_remotely(30);
   unblock_calls();
   EXPECT_EQ(offset.get(), 30);
-  EXPECT_EQ(mapping.read_byte(29), 'x');
+  EXPECT_EQ(mapping.read_byte_in_child(29), 'x');
 }
 
 TEST_F(AttributeCoherenceTest, PermissionCheckSeesAModeThatChangedTogetherWithTheSize) {

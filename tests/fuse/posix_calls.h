@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <cstring>
 #include <filesystem>
@@ -77,6 +78,18 @@ class PrivateMapping {
 
   [[nodiscard]] uint8_t read_byte(size_t offset) const {
     return static_cast<const volatile uint8_t*>(address_)[offset];
+  }
+
+  // For a fault that can overlap a size update. It is then repeated with its address space locked,
+  // which would block a session in the same process. Returns -1 if the load raises a signal.
+  [[nodiscard]] int read_byte_in_child(size_t offset) const {
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::_exit(read_byte(offset));
+    }
+    int status = 0;
+    CHECK(child > 0 && ::waitpid(child, &status, 0) == child);
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
   }
 
   [[nodiscard]] bool is_first_page_cached() const { return is_page_cached(0); }

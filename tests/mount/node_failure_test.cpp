@@ -108,7 +108,12 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   const DiskStatistics after = get_disk_statistics();
   EXPECT_EQ(after.write_count, before.write_count);
   EXPECT_EQ(after.discard_count, before.discard_count);
-  EXPECT_GT(after.fenced_command_count, before.fenced_command_count);
+  // The disk rejects a write, or the check of the key that precedes one after a pause.
+  if (after.fenced_command_count == before.fenced_command_count) {
+    EXPECT_TRUE(wait_until([&] {
+      return read_file(get_directory() / "logs/node-1.log").contains("is no longer registered");
+    }));
+  }
 
   EXPECT_TRUE(apply_node_action(kSurvivor, "resume"));
   EXPECT_EQ(read_file(get_path(kVictim, "file")), "new data");
