@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -20,12 +19,17 @@ FileDescriptor open_directory(const std::filesystem::path& path) {
   return FileDescriptor(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
 }
 
+struct flock make_byte_lock(int16_t type, off_t offset) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+}
+
 }  // namespace
 
 LockMarkers::LockMarkers(std::filesystem::path root_directory,
                          const std::filesystem::path& mountpoint, dev_t device_number)
     : root_directory_(std::move(root_directory)),
-      name_prefix_(fmt::format("{:08x} ", compute_checksum(std::as_bytes(std::span(mountpoint.native()))))),
+      mountpoint_checksum_(compute_checksum(std::as_bytes(std::span(mountpoint.native())))),
+      name_prefix_(fmt::format("{:08x} ", mountpoint_checksum_)),
       device_number_(device_number) {
   if (root_directory_.empty()) {
     return;
@@ -34,7 +38,8 @@ LockMarkers::LockMarkers(std::filesystem::path root_directory,
   ::mkdir(root_directory_.c_str(), S_IRWXU);
   ::mkdir(get_directory(device_number_).c_str(), S_IRWXU);
   directory_ = open_directory(get_directory(device_number_));
-  if (!directory_.is_valid() || ::flock(directory_.get(), LOCK_SH) != 0) {
+  struct flock lock = make_byte_lock(F_RDLCK, mountpoint_checksum_);
+  if (!directory_.is_valid() || ::fcntl(directory_.get(), F_OFD_SETLK, &lock) != 0) {
     log_info("a later mount will not know which file locks have ended with this one: {}",
              make_system_error("cannot use {}", root_directory_.string()).value().to_string());
   }
@@ -54,10 +59,7 @@ void LockMarkers::set_marker(InodeId file, bool is_locked) {
   }
 }
 
-LockMarkers::FilesByDevice LockMarkers::read_ended_mounts() {
-  if (!directory_.is_valid()) {
-    return {};
-  }
+void LockMarkers::find_earlier_mounts() {
   std::set<std::filesystem::path> current_paths;
   for (const InodeId file : marked_files_) {
     current_paths.insert(get_marker_path(device_number_, file));
@@ -67,14 +69,27 @@ LockMarkers::FilesByDevice LockMarkers::read_ended_mounts() {
       ::unlink(path.c_str());
     }
   }
-  FilesByDevice files;
   for (const std::filesystem::path& directory : list_proc_directory(root_directory_)) {
     const dev_t device = parse_integer<dev_t>(directory.filename().native()).value_or(0);
-    if (std::set<InodeId> markers = list_markers(device);
-        !markers.empty() && ::flock(open_directory(directory).get(), LOCK_EX | LOCK_NB) == 0) {
-      files[device] = std::move(markers);
+    if (device != device_number_ && !list_markers(device).empty()) {
+      earlier_mounts_[device] = open_directory(directory);
     }
   }
+}
+
+LockMarkers::FilesByDevice LockMarkers::take_ended_mounts() {
+  FilesByDevice files;
+  std::erase_if(earlier_mounts_, [&](const auto& entry) {
+    const auto& [device, directory] = entry;
+    struct flock lock = make_byte_lock(F_WRLCK, mountpoint_checksum_);
+    if (::fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+      return false;
+    }
+    if (std::set<InodeId> markers = list_markers(device); !markers.empty()) {
+      files[device] = std::move(markers);
+    }
+    return true;
+  });
   return files;
 }
 
@@ -98,9 +113,9 @@ std::set<InodeId> LockMarkers::list_markers(dev_t device) const {
   std::set<InodeId> files;
   for (const std::filesystem::path& path : list_proc_directory(get_directory(device))) {
     const std::string name = path.filename();
-    if (InodeId file; name.starts_with(name_prefix_) &&
-                      std::istringstream(name.substr(name_prefix_.size())) >> file.number >>
-                          file.generation) {
+    if (InodeId file;
+        name.starts_with(name_prefix_) &&
+        std::istringstream(name.substr(name_prefix_.size())) >> file.number >> file.generation) {
       files.insert(file);
     }
   }

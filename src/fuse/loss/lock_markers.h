@@ -12,9 +12,11 @@
 
 namespace rollfs {
 
-// Each mount has a directory below `root_directory` that is named after its device number, and that
-// its daemons hold a shared flock on. A *marker* is an empty file in it, which outlives a killed
-// daemon. Nothing is stored if `root_directory` is empty or cannot be written.
+// Each mount has a directory below `root_directory` that is named after its device number. Until
+// the connection ends, its daemons hold a read lock there on the byte that identifies the
+// mountpoint, since an unrelated daemon can outlive its use of that number. A *marker* is an empty
+// file in it, which outlives a killed daemon. Nothing is stored if `root_directory` is empty or
+// cannot be written.
 class LockMarkers {
  public:
   using FilesByDevice = std::map<dev_t, std::set<InodeId>>;
@@ -24,9 +26,14 @@ class LockMarkers {
 
   [[nodiscard]] bool is_enabled() const { return directory_.is_valid(); }
   void set_marker(InodeId file, bool is_locked);
-  // Removes the markers that an earlier user of this device number has left. Returns those of the
-  // other mounts at this mountpoint that have no daemon.
-  FilesByDevice read_ended_mounts();
+  // Keeps the markers for the next mount, and stores no further ones.
+  void record_unmount() { directory_ = {}; }
+  // Removes the markers that an earlier user of this device number has left, and finds the other
+  // mounts at this mountpoint that have markers.
+  void find_earlier_mounts();
+  [[nodiscard]] bool has_earlier_mounts() const { return !earlier_mounts_.empty(); }
+  // Returns the markers of those that have ended since the last call.
+  FilesByDevice take_ended_mounts();
   void remove_markers(const FilesByDevice& files) const;
 
  private:
@@ -35,10 +42,12 @@ class LockMarkers {
   [[nodiscard]] std::set<InodeId> list_markers(dev_t device) const;
 
   std::filesystem::path root_directory_;
+  uint32_t mountpoint_checksum_;
   std::string name_prefix_;  // Identifies the mountpoint.
   dev_t device_number_;
   FileDescriptor directory_;  // Invalid if nothing is stored.
   std::set<InodeId> marked_files_;
+  std::map<dev_t, FileDescriptor> earlier_mounts_;  // Their directories.
 };
 
 }  // namespace rollfs

@@ -44,7 +44,8 @@ bool is_kernel_thread(ProcessIds ids) {
 bool uses_ended_mount(pid_t process_id, const LockMarkers::FilesByDevice& files) {
   return std::ranges::any_of(files, [&](const auto& entry) {
     return has_open_description(process_id, entry.first, entry.second) &&
-           read_filesystem_type(process_id, entry.first).value_or(kFilesystemType) == kFilesystemType;
+           read_filesystem_type(process_id, entry.first).value_or(kFilesystemType) ==
+               kFilesystemType;
   });
 }
 
@@ -85,10 +86,13 @@ void LostLockBarrier::update_marker(KernelInodeId inode) {
                           (description != descriptions_.end() && description->first == inode));
 }
 
-// At the first request, the daemon of the earlier mount has left.
+// A detached mount can end at any time, so this precedes each request while there is one.
 void LostLockBarrier::read_markers() {
-  ended_lock_files_ = markers_.read_ended_mounts();
-  if (!ended_lock_files_.empty()) {
+  if (!std::exchange(has_read_markers_, true)) {
+    markers_.find_earlier_mounts();
+  }
+  if (LockMarkers::FilesByDevice files = markers_.take_ended_mounts(); !files.empty()) {
+    ended_lock_files_.merge(files);
     start_full_scan();
   }
 }
@@ -132,8 +136,9 @@ void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) 
 }
 
 Task<Result<>> LostLockBarrier::check_request(const Request& request) {
-  if (!std::exchange(has_read_markers_, true)) {
-    read_markers();
+  read_markers();
+  if (!has_lost_locks()) {
+    co_return {};
   }
   if (!request.is_page_read()) {
     co_return co_await check_caller(request);
@@ -242,10 +247,12 @@ Task<> LostLockBarrier::wait_for_scan(pid_t process_id, TimePoint deadline) {
 }
 
 Task<> LostLockBarrier::scan_process(pid_t process_id) {
-  bool is_holder =
-      !ended_lock_files_.empty() &&
-      co_await call_on_worker(workers_,
-                              std::bind_front(uses_ended_mount, process_id, ended_lock_files_));
+  bool is_holder = false;
+  for (LockMarkers::FilesByDevice files; !is_holder && files != ended_lock_files_;) {
+    files = ended_lock_files_;
+    is_holder =
+        co_await call_on_worker(workers_, std::bind_front(uses_ended_mount, process_id, files));
+  }
   for (std::set<InodeId> files; !is_holder && files != lock_files_;) {  // A new loss adds files.
     files = lock_files_;
     is_holder = co_await call_on_worker(workers_, [process_id, device = device_number_, files] {

@@ -42,10 +42,12 @@ class LostLockBarrier {
   // Fails with EIO if the lock of the descriptor that the FLUSH `request` closes was lost.
   Result<> record_close(const Request& request);
   void record_release(KernelInodeId inode, uint64_t file_handle);
+  // Call when the connection has ended, before other nodes can get the locks.
+  void record_unmount() { markers_.record_unmount(); }
 
   // While this is false, check_request() succeeds.
-  [[nodiscard]] bool is_active() const { 
-    return !descriptions_.empty() || has_processes() || !has_read_markers_;
+  [[nodiscard]] bool is_active() const {
+    return has_lost_locks() || !has_read_markers_ || markers_.has_earlier_mounts();
   }
   // Fails with EIO if `request` lets a denied process change the volume.
   Task<Result<>> check_request(const Request& request);
@@ -63,6 +65,7 @@ class LostLockBarrier {
   Task<Result<>> check_caller(const Request& request);
   Task<Result<>> signal_mapping_processes(std::set<RecordNumber> numbers);
 
+  [[nodiscard]] bool has_lost_locks() const { return !descriptions_.empty() || has_processes(); }
   void update_marker(KernelInodeId inode);
   void read_markers();
   void start_full_scan();
