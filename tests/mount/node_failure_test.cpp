@@ -110,9 +110,11 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   EXPECT_EQ(after.discard_count, before.discard_count);
   // The disk rejects a write, or the check of the key that precedes one after a pause.
   if (after.fenced_command_count == before.fenced_command_count) {
-    EXPECT_TRUE(wait_until([&] {
-      return read_file(get_directory() / "logs/node-1.log").contains("is no longer registered");
-    }));
+    const auto has_checked_key = [&] {
+      return read_file(get_directory() / "logs/node-1.log").find("is no longer registered") !=
+             std::string::npos;
+    };
+    EXPECT_TRUE(wait_until(has_checked_key, kRecoveryTimeout));
   }
 
   EXPECT_TRUE(apply_node_action(kSurvivor, "resume"));
