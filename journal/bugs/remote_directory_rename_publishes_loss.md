@@ -12,21 +12,20 @@ flagged subdirectories, and fails if one still has the loss. The flag is never c
 Failing the reads of such a file was rejected: LMDB maps its data through `O_RDWR`, and 1.3.0 has recorded a loss in each such file that was mapped again after
 the death of a node.
 
-That left two cases. Until the node rejoins, only its write intent shows the loss, and no list leads from a directory to the intents. And only the last parent
-leads from a file to a directory. A new kind of entry in the slot table was first thought necessary. Instead, the flag now precedes each state that can become a loss:
+**Hard links:** only the last parent leads from a file to a directory. So a link into another directory, or the rename of a file with several links, sets a second
+flag above the former last parent. The move of a flagged directory flags the new parent.
 
-| Event | Flagged, with the directories above |
-|---|---|
-| The first writable page | The last parent of the file |
-| A link, or the rename of a file with several links, into another directory | The former last parent |
-| The move of a flagged directory, or of a file with writable pages | The new parent |
+**A regression:** at first both flags were one, which the first writable page also set, so that the walk found the intent of a dead node. A tester (a model) then
+measured 31 s for the rename of 300,000 files on a healthy cluster, during which each other rename between directories of that node waited. Now the link flag counts only
+once the root shows that a file with several links has lost stores. The flag of the first page (4863bd9b) is removed: no record tells whether a dead node had an
+intent, and a walk after any failure of a node would have kept the stall on each real cluster.
 
-The walk also refuses an abandoned intent. Failing the reads of a file with such an intent was rejected again: it would deny the data that an earlier `msync` has confirmed.
+**Open:** until its node rejoins, only a write intent shows a loss, and no list leads from a directory to the intents. That needs a new kind of entry in the slot table.
+Failing the reads of a file with an abandoned intent would deny the data that an earlier `msync` has confirmed. Hard links from release 1.3.0 or from disk format 1
+have flagged nothing. A directory that moves while the flags above it are set can leave its new parent without one.
 
-**Open:** hard links and intents from release 1.3.0 have flagged nothing. A directory that moves while the flags above it are set can leave its new parent without one.
+**Cost:** Each rename of a directory with the loss flag locks and reads the inodes in it, about 0.1 ms each. After one loss in a file with several links, that holds
+permanently for each directory with the link flag. The first flag of a directory takes a commit. Each link into another directory reads the inodes of the directories above (counted).
 
-**Cost:** Each rename of a flagged directory locks and reads the inodes in it, which also recalls their writable pages. The first flag of a directory takes a commit.
-Each first page and each link into another directory read the inodes of the directories above (counted). A dead node that had only loaded from a writable mapping
-now also blocks the rename of those directories, until `sync FILE`.
-
-**Test:** `tests/scenarios/regressions/mapping/remote_directory_rename_publishes_loss.py`, `directory_rename_after_kill_publishes_loss.py`, `hard_link_directory_rename_publishes_loss.py` and cases of `WriteIntentTest`.
+**Test:** `tests/scenarios/regressions/mapping/remote_directory_rename_publishes_loss.py`, `hard_link_directory_rename_publishes_loss.py`, `directory_rename_reads_whole_tree.py` and
+`WriteIntentTest`. Expected failures: `known_issues/data/directory_rename_after_kill_publishes_loss.py` and `converted_link_directory_rename_publishes_loss.py`.

@@ -681,8 +681,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return shared_memory_.recover_shared_memory(id, directory, name);
   }
 
-  Task<Result<>> prepare_write_intent(InodeId id) override { return flag_ancestors(services_, id); }
-
   Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag) override {
     return files_.record_write_intent(id, mount_tag);
   }

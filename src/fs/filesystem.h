@@ -515,9 +515,6 @@ class Filesystem {
                                                std::string_view /*name*/) {
     co_return {};
   }
-  // Makes the rename of a directory above the pinned file check it for a loss. Precedes
-  // record_write_intent(), and must not delay a recall.
-  virtual Task<Result<>> prepare_write_intent(InodeId /*id*/) { co_return {}; }
   // Commits in a pinned file that the mount `mount_tag` may have uncommitted data of it, until
   // unpin_file(). If the node fails meanwhile, that counts as record_data_loss().
   virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {

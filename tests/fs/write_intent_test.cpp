@@ -26,7 +26,6 @@ class WriteIntentTest : public SeededFilesystemTest {
 
   Result<> map_file(size_t node_index) {
     TRY(call_method(node_index, &Filesystem::pin_file));
-    TRY(call_method(node_index, &Filesystem::prepare_write_intent));
     return call_method(node_index, &Filesystem::record_write_intent, kMountTag);
   }
 
@@ -129,30 +128,6 @@ TEST_P(WriteIntentTest, RecordedLossBlocksTheRenameOfEachDirectoryAboveTheFile) 
   require_value(node.open_file("/shot/staging/file"));
   EXPECT_EQ(get_error_code(call_method(2, &Filesystem::synchronize)), EIO);
   EXPECT_OK(node.rename_file("/shot", "/published"));
-}
-
-TEST_P(WriteIntentTest, AbandonedIntentBlocksTheRenameOfEachDirectoryAboveTheFile) {
-  get_node(1).get_mount().get_filesystem().unpin_file(file_);
-  for (const char* path : {"/staging", "/shot", "/shot/frames"}) {
-    ASSERT_OK(get_node(0).create_directory(path));
-  }
-  ASSERT_OK(get_node(0).rename_file("/file", "/staging/file"));
-  ASSERT_OK(map_file(1));
-  ASSERT_OK(get_node(1).rename_file("/staging", "/shot/frames/staging"));
-  kill_node(1);
-  SimulatedNode& node = get_node(2);
-  EXPECT_EQ(get_error_code(node.rename_file("/shot/frames/staging", "/done")), EIO);
-  EXPECT_EQ(get_error_code(node.rename_file("/shot", "/published")), EIO);
-
-  ASSERT_OK(call_method(0, &Filesystem::withdraw_write_intent, kMountTag));
-  EXPECT_OK(node.rename_file("/shot", "/published"));
-}
-
-TEST_P(WriteIntentTest, FollowsTheRenameOfAPinnedFile) {
-  ASSERT_OK(get_node(1).create_directory("/staging"));
-  ASSERT_OK(get_node(1).rename_file("/file", "/staging/file"));
-  kill_node(1);
-  EXPECT_EQ(get_error_code(get_node(2).rename_file("/staging", "/done")), EIO);
 }
 
 TEST_P(WriteIntentTest, ExactlyTheChangesOfTheDataRaiseItsVersion) {

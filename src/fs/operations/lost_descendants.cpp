@@ -7,8 +7,9 @@
 namespace rollfs {
 namespace {
 
-// Release 1.3.0 keeps this value in a directory, and ignores it.
-constexpr DataLoss kAncestorFlag = DataLoss::kReported;
+// Release 1.3.0 keeps these values in a directory, and ignores them.
+constexpr DataLoss kLinkFlag = DataLoss::kTruncated;
+constexpr DataLoss kLossFlag = DataLoss::kReported;
 constexpr size_t kBatchSize = 512;
 constexpr size_t kMaxConcurrentReadCount = 16;
 
@@ -17,39 +18,53 @@ bool has_lost_stores(const Inode& inode) {
   return inode.has_unreported_loss() && !inode.get_lost_offset();
 }
 
-Task<Result<>> flag_directories(const NamespaceServices& services, RecordNumber number) {
+// The loss flag implies the link flag.
+bool has_flag(const InodeFields& fields, DataLoss flag) {
+  return S_ISDIR(fields.mode) && (fields.data_loss == flag || fields.data_loss == kLossFlag);
+}
+
+// Returns the parent of `id`. The caller commits.
+Task<Result<RecordNumber>> set_flag(const NamespaceServices& services, InodeId id, DataLoss flag) {
+  const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
+  if (!has_flag(inode->get_fields(), flag)) {
+    CO_TRY(co_await services.volume.log.wait_for_capacity());
+    inode->modify_unversioned_fields().data_loss = flag;
+  }
+  co_return inode->get_fields().parent.number;
+}
+
+Task<Result<>> flag_directories(const NamespaceServices& services, RecordNumber number,
+                                DataLoss flag) {
   std::set<RecordNumber> visited{0, kRootInode.number};  // Damaged parents can form a cycle.
   bool has_changed = false;
   while (visited.insert(number).second) {
     const InodeId id = CO_TRY(co_await services.inodes.identify_inode(number));
     const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
     number = fields.parent.number;
-    if (S_ISDIR(fields.mode) && !may_have_lost_descendant(fields)) {
-      const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
-      CO_TRY(co_await services.volume.log.wait_for_capacity());
-      inode->modify_unversioned_fields().data_loss = kAncestorFlag;
-      number = inode->get_fields().parent.number;
+    if (S_ISDIR(fields.mode) && !has_flag(fields, flag)) {
+      number = CO_TRY(co_await set_flag(services, id, flag));
       has_changed = true;
     }
   }
   co_return has_changed ? co_await services.volume.log.commit() : Result<>();
 }
 
-Task<Result<>> flag_directory(const NamespaceServices& services, RecordNumber number) {
+Task<Result<>> flag_directory(const NamespaceServices& services, RecordNumber number,
+                              DataLoss flag) {
   return skip_if_freed_or_damaged("flag the directories from inode", number,
-                                  flag_directories(services, number));
+                                  flag_directories(services, number, flag));
 }
 
-Task<Result<>> check_child(const NamespaceServices& services, InodeId id,
+Task<Result<>> check_child(const NamespaceServices& services, InodeId id, DataLoss flag,
                            std::vector<InodeId>& flagged_directories) {
   const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kProtectedRead));
-  if (may_have_lost_descendant(inode->get_fields())) {
+  if (has_flag(inode->get_fields(), flag)) {
     flagged_directories.push_back(id);
   }
   co_return has_lost_stores(*inode) ? services.losses.check_publication(*inode) : Result<>();
 }
 
-Task<Result<>> check_children(const NamespaceServices& services, InodeId directory,
+Task<Result<>> check_children(const NamespaceServices& services, InodeId directory, DataLoss flag,
                               std::vector<InodeId>& flagged_directories) {
   for (uint64_t key = 0; key < kHashKeyCount;) {
     EntryBatch batch = CO_TRY(co_await read_entry_batch(services, directory, key, kBatchSize));
@@ -58,7 +73,7 @@ Task<Result<>> check_children(const NamespaceServices& services, InodeId directo
     checks.reserve(batch.files.size());
     for (const InodeId id : batch.files) {
       checks.push_back(skip_if_freed_or_damaged("check inode", id.number,
-                                                check_child(services, id, flagged_directories)));
+                                                check_child(services, id, flag, flagged_directories)));
     }
     CO_TRY(
         co_await run_all(services.volume.get_loop(), std::move(checks), kMaxConcurrentReadCount));
@@ -70,11 +85,17 @@ Task<Result<>> check_children(const NamespaceServices& services, InodeId directo
 }  // namespace
 
 Task<Result<>> flag_ancestors(const NamespaceServices& services, InodeId file) {
-  const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(file));
-  if (fields.link_count == 0 || !services.volume.has_format_2()) {
+  LockedInode inode = CO_TRY(co_await services.inodes.lock(file, LockMode::kProtectedRead));
+  const InodeFields fields = inode->get_fields();
+  if (!has_lost_stores(*inode) || fields.link_count == 0 || !services.volume.has_format_2()) {
     co_return {};
   }
-  co_return co_await flag_directory(services, fields.last_parent);
+  inode = {};
+  if (fields.link_count > 1 || fields.has_removed_link) {
+    CO_TRY(co_await set_flag(services, kRootInode, kLossFlag));
+    CO_TRY(co_await services.volume.log.commit());
+  }
+  co_return co_await flag_directory(services, fields.last_parent, kLossFlag);
 }
 
 void DirectoryFlagger::add_name(const Inode& inode, InodeId parent, bool keeps_old_name) {
@@ -83,39 +104,43 @@ void DirectoryFlagger::add_name(const Inode& inode, InodeId parent, bool keeps_o
   if (!services_.volume.has_format_2() || (old_parent == parent.number && fields.link_count > 0)) {
     return;
   }
-  if (may_have_lost_descendant(fields) || inode.own_write_intent) {
-    add_directory(parent.number);
+  if (may_have_lost_descendant(fields)) {
+    add_directory(parent.number, fields.data_loss);
   }
   if (S_ISREG(fields.mode) && fields.link_count > (keeps_old_name ? 0 : 1)) {
-    add_directory(old_parent);
+    add_directory(old_parent, kLinkFlag);
   }
 }
 
-void DirectoryFlagger::add_directory(RecordNumber number) {
-  if (number != 0 && number != kRootInode.number && known_numbers_.insert(number).second) {
-    pending_numbers_.push_back(number);
+void DirectoryFlagger::add_directory(RecordNumber number, DataLoss flag) {
+  if (number != 0 && number != kRootInode.number && known_flags_.emplace(number, flag).second) {
+    pending_flags_.emplace_back(number, flag);
   }
 }
 
 Task<Result<>> DirectoryFlagger::flag_directories() {
-  for (const RecordNumber number : std::exchange(pending_numbers_, {})) {
-    CO_TRY(co_await flag_directory(services_, number));
+  for (const auto& [number, flag] : std::exchange(pending_flags_, {})) {
+    CO_TRY(co_await flag_directory(services_, number, flag));
   }
   co_return {};
 }
 
-bool may_have_lost_descendant(const InodeFields& fields) {
-  return S_ISDIR(fields.mode) && fields.data_loss == kAncestorFlag;
-}
+bool may_have_lost_descendant(const InodeFields& fields) { return has_flag(fields, kLinkFlag); }
 
 Task<Result<>> check_lost_descendants(const NamespaceServices& services, InodeId directory) {
+  const InodeFields root = CO_TRY(co_await services.inodes.read_fields(kRootInode));
+  const DataLoss flag = has_flag(root, kLossFlag) ? kLinkFlag : kLossFlag;
+  if (const Result<InodeFields> fields = co_await services.inodes.read_fields(directory);
+      fields && !has_flag(*fields, flag)) {
+    co_return {};
+  }
   std::set<InodeId> visited;
   for (std::vector<InodeId> pending{directory}; !pending.empty();) {
     const InodeId id = pending.back();
     pending.pop_back();
     if (visited.insert(id).second) {
       CO_TRY(co_await skip_if_freed_or_damaged("check directory", id.number,
-                                               check_children(services, id, pending)));
+                                               check_children(services, id, flag, pending)));
     }
   }
   co_return {};

@@ -1,7 +1,9 @@
 // Keeps the rename of a directory from publishing a file below it that has lost stores.
 //
-// A directory gets a permanent flag before a file below it can have a loss that
-// InodeFields::last_parent does not lead to in time: one with a write intent, or with a newer link.
+// A directory has one of two permanent flags. The loss flag is set above the last parent of a file
+// with a recorded loss. The link flag is set above each link that InodeFields::last_parent does not
+// lead to. It has no effect until the root has the loss flag, which shows that a file with such a
+// link has lost stores.
 #pragma once
 
 #include "fs/operations/entry_operations.h"
@@ -16,18 +18,20 @@ class DirectoryFlagger {
   // Call it before the locked `inode` gets a name in `parent`.
   void add_name(const Inode& inode, InodeId parent, bool keeps_old_name);
   // If this is true, the caller releases its locks, calls flag_directories(), and starts again.
-  [[nodiscard]] bool has_pending_directories() const { return !pending_numbers_.empty(); }
+  [[nodiscard]] bool has_pending_directories() const { return !pending_flags_.empty(); }
   Task<Result<>> flag_directories();
 
  private:
-  void add_directory(RecordNumber number);
+  using DirectoryAndFlag = std::pair<RecordNumber, DataLoss>;
+
+  void add_directory(RecordNumber number, DataLoss flag);
 
   const NamespaceServices& services_;
-  std::set<RecordNumber> known_numbers_;
-  std::vector<RecordNumber> pending_numbers_;
+  std::set<DirectoryAndFlag> known_flags_;
+  std::vector<DirectoryAndFlag> pending_flags_;
 };
 
-// Flags each directory above the last name of `file`. The caller holds no lock but that of a pin.
+// Flags each directory above the last name of `file`, if it has lost stores.
 Task<Result<>> flag_ancestors(const NamespaceServices& services, InodeId file);
 bool may_have_lost_descendant(const InodeFields& fields);
 // Fails with EIO if a file below the flagged `directory` still has its loss. Holds no lock

@@ -298,9 +298,6 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
       CO_TRY(co_await recover_shared_memory(inode));
       continue;
     }
-    if (file.state == PageState::kNone) {
-      CO_TRY(co_await filesystem_->prepare_write_intent(id));
-    }
     access.pinned_version_ = version;
     ++file.pinned_read_count;
     if (services_.get_wal_index_use(inode) == WalIndexUse::kWriting) {
