@@ -72,8 +72,8 @@ Task<Result<>> check_children(const NamespaceServices& services, InodeId directo
     std::vector<Task<Result<>>> checks;
     checks.reserve(batch.files.size());
     for (const InodeId id : batch.files) {
-      checks.push_back(skip_if_freed_or_damaged("check inode", id.number,
-                                                check_child(services, id, flag, flagged_directories)));
+      checks.push_back(skip_if_freed_or_damaged(
+          "check inode", id.number, check_child(services, id, flag, flagged_directories)));
     }
     CO_TRY(
         co_await run_all(services.volume.get_loop(), std::move(checks), kMaxConcurrentReadCount));

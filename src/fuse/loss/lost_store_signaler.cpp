@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "base/parse.h"
 #include "fuse/caller/fatal_signal.h"
@@ -9,24 +10,37 @@
 #include "fuse/caller/process_scan.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
+#include "runtime/combinators.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kScanTimeout = 10s;
+// /proc/TID/syscall blocks while the thread waits for a FLUSH in execve().
+constexpr Duration kCallInspectionTimeout = 3s;
 
-// The mode of a link in /proc is that with which its file was opened.
-bool is_read_write_descriptor(const std::string& link) {
+constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
+
+// The mode of a link in /proc is that with which its file was opened. It is 0 for O_PATH.
+mode_t read_access_mode(const std::string& link) {
   struct stat status{};
-  return ::lstat(link.c_str(), &status) == 0 &&
-         (status.st_mode & (S_IRUSR | S_IWUSR)) == (S_IRUSR | S_IWUSR);
+  return ::lstat(link.c_str(), &status) == 0 ? status.st_mode & kReadWriteMode : 0;
 }
 
 bool will_fail(uint32_t thread_id) {
   const std::string status = read_thread_status(thread_id);
   return status.find("\nVmSize:") == std::string::npos ? !is_exiting_successfully(thread_id)
                                                        : shows_fatal_signal(status);
+}
+
+// Only close() returns the error of a FLUSH.
+bool is_in_close_or_failing(uint32_t thread_id) {
+  if (!read_thread_status(thread_id).empty() && will_fail(thread_id)) {
+    return true;
+  }
+  const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
+  return call && call->number == SYS_close;
 }
 
 // Returns 0 unless a thread waits for the write-backs of a removed mapping, and sees the mount.
@@ -48,11 +62,14 @@ std::optional<bool> inspect_unmapping_thread(pid_t process_id, dev_t device) {
 }
 
 // Returns for each of `numbers` that the process has open whether it has it open with O_RDWR.
+// Omits O_PATH, whose close() sends no FLUSH.
 std::map<RecordNumber, bool> inspect_descriptors(pid_t process_id, dev_t device,
                                                  const std::set<RecordNumber>& numbers) {
   std::map<RecordNumber, bool> open_files;
   for (const ProcessFileUse& use : find_descriptor_uses(process_id, device, numbers)) {
-    open_files[use.inode_number] |= is_read_write_descriptor(use.link);
+    if (const mode_t mode = read_access_mode(use.link); mode != 0) {
+      open_files[use.inode_number] |= mode == kReadWriteMode;
+    }
   }
   return open_files;
 }
@@ -69,6 +86,14 @@ Task<LostStoreSignaler::ScanResult> LostStoreSignaler::scan_file(RecordNumber in
   result.is_complete = scan->is_complete();
   result.has_notified_process |= signaled_numbers_.contains(inode_number);
   co_return result;
+}
+
+Task<bool> LostStoreSignaler::will_notice_close_error(uint32_t thread_id) {
+  const Result<bool> result = co_await run_with_timeout(
+      loop_, kCallInspectionTimeout, call_on_worker(workers_, [thread_id]() -> Result<bool> {
+        return is_in_close_or_failing(thread_id);
+      }));
+  co_return result.value_or(false);
 }
 
 // The mappings precede the threads, because a process can begin a munmap() meanwhile.

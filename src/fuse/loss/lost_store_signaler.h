@@ -35,6 +35,8 @@ class LostStoreSignaler {
   void add_file(RecordNumber inode_number) { scanner_.start_scan(inode_number); }
   // The same, but waits for the scan, or for its timeout.
   Task<ScanResult> scan_file(RecordNumber inode_number);
+  // True if the sender of an unanswered FLUSH is seen to get its error, or to fail anyway.
+  Task<bool> will_notice_close_error(uint32_t thread_id);
   // A signal counts as ScanResult::has_notified_process until clear_signal().
   void record_signal(RecordNumber inode_number) { signaled_numbers_.insert(inode_number); }
   void clear_signal(RecordNumber inode_number) { signaled_numbers_.erase(inode_number); }

@@ -70,6 +70,10 @@ class StoreErrors {
   // waiting. Returns when each process that can have stored gets an error or a signal, or else when
   // the readers get an error.
   Task<> check_notification(InodeId id, bool has_failing_close = false);
+  // Precedes the error reply to a FLUSH of a file with has_lost_mapped_stores().
+  Task<> record_failed_close(KernelInodeId inode, uint64_t file_handle, uint32_t thread_id);
+  // For RELEASE. The loss is unnoticed if the callers of all failed FLUSHes can have missed it.
+  void record_release(KernelInodeId inode, uint64_t file_handle);
   // Call it when a process is terminated for lost stores to `id`.
   void record_signal(InodeId id) { signaler_.record_signal(id.number); }
   // Makes check_notification() wait for no rejoin.
@@ -85,6 +89,10 @@ class StoreErrors {
   [[nodiscard]] bool has_lost_stores() const { return !inodes_with_lost_stores_.empty(); }
   [[nodiscard]] bool has_lost_data(KernelInodeId inode) const {
     return inodes_with_lost_stores_.contains(inode);
+  }
+  // False if only writes are lost.
+  [[nodiscard]] bool has_lost_mapped_stores(KernelInodeId inode) const {
+    return signaled_inodes_.contains(inode);
   }
   // While this is false, check_publication() succeeds.
   [[nodiscard]] bool has_unreported_loss() const { return !unreported_losses_.empty(); }
@@ -167,6 +175,8 @@ class StoreErrors {
   std::map<InodeId, std::optional<Timestamp>> unshared_losses_;
   std::set<InodeId> shared_losses_;
   std::set<InodeId> unnoticed_losses_;  // Until their reads fail.
+  // By inode and file handle. True if the caller of a failed FLUSH has noticed the loss.
+  std::map<std::pair<KernelInodeId, uint64_t>, bool> failed_closes_;
   bool is_stopping_ = false;
   LostStoreSignaler signaler_;
   LossReports reports_{table_};

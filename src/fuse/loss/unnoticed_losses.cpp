@@ -40,6 +40,20 @@ Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
   }
 }
 
+Task<> StoreErrors::record_failed_close(KernelInodeId inode, uint64_t file_handle,
+                                        uint32_t thread_id) {
+  const bool is_noticed = co_await signaler_.will_notice_close_error(thread_id);
+  failed_closes_[{inode, file_handle}] |= is_noticed;
+}
+
+// A child process discards the errors of its inherited descriptors, so only the RELEASE decides.
+void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle) {
+  const auto close = failed_closes_.extract({inode, file_handle});
+  if (close && !close.mapped() && !check_descriptor(inode, file_handle)) {
+    record_unnoticed_loss(table_.get_inode(inode).id);
+  }
+}
+
 Task<Result<>> StoreErrors::block_reads(InodeId id) {
   if (const auto loss = unshared_losses_.find(id); loss != unshared_losses_.end()) {
     CO_TRY(co_await share_loss(id, loss->second));

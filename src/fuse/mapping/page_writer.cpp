@@ -176,7 +176,8 @@ void PageWriter::send_replies(WriteQueue& queue, uint64_t last_batch) {
 }
 
 void PageWriter::finish_close(const Request& request) {
-  DeferredClose close{request.header.unique, request.get_argument<fuse_flush_in>().fh};
+  DeferredClose close{request.header.unique, request.get_argument<fuse_flush_in>().fh,
+                      request.header.pid};
   if (const auto queue = queues_.find(request.header.nodeid); queue != queues_.end()) {
     close.batch = queue->second.last_batch;
     queue->second.closes.push_back(close);
@@ -186,11 +187,20 @@ void PageWriter::finish_close(const Request& request) {
 }
 
 void PageWriter::send_close_reply(KernelInodeId inode, const DeferredClose& close) {
-  if (const Result<> result = errors_.check_descriptor(inode, close.file_handle); !result) {
-    channel_.send_error(close.request_id, result.error().code);
-  } else {
+  if (const Result<> result = errors_.check_descriptor(inode, close.file_handle); result) {
     channel_.send_reply(close.request_id, {});
+  } else if (errors_.has_lost_mapped_stores(inode)) {
+    ++checked_close_count_;
+    loss_checks_.spawn(fail_close(inode, close, result.error().code));
+  } else {
+    channel_.send_error(close.request_id, result.error().code);
   }
+}
+
+Task<> PageWriter::fail_close(KernelInodeId inode, DeferredClose close, int error_code) {
+  co_await errors_.record_failed_close(inode, close.file_handle, close.thread_id);
+  channel_.send_error(close.request_id, error_code);
+  --checked_close_count_;
 }
 
 void PageWriter::finish_batch(KernelInodeId inode, WriteQueue& queue, uint64_t batch) {

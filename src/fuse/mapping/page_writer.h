@@ -44,7 +44,9 @@ class PageWriter {
   void finish_close(const Request& request);
 
   [[nodiscard]] FuseChannel get_channel() const { return channel_; }
-  [[nodiscard]] bool is_idle() const { return queues_.empty() && checked_inodes_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return queues_.empty() && checked_inodes_.empty() && checked_close_count_ == 0;
+  }
   [[nodiscard]] bool is_writing(KernelInodeId inode) const { return queues_.contains(inode); }
   // Returns when the pages of `inode` that are queued now are written or lost.
   Task<> wait_for_inode(KernelInodeId inode);
@@ -62,6 +64,7 @@ class PageWriter {
   struct DeferredClose {
     uint64_t request_id = 0;
     uint64_t file_handle = 0;
+    uint32_t thread_id = 0;
     uint64_t batch = 0;  // The last one that it waits for.
   };
 
@@ -85,6 +88,7 @@ class PageWriter {
   void send_withheld_reply(KernelInodeId inode, WriteQueue& queue);
   void send_replies(WriteQueue& queue, uint64_t last_batch);
   void send_close_reply(KernelInodeId inode, const DeferredClose& close);
+  Task<> fail_close(KernelInodeId inode, DeferredClose close, int error_code);
   void finish_batch(KernelInodeId inode, WriteQueue& queue, uint64_t batch);
   Task<> collect_pages(KernelInodeId inode, const WriteQueue& queue);
   Task<> write_batches(KernelInodeId inode);
@@ -103,6 +107,7 @@ class PageWriter {
   uint64_t last_batch_ = 0;
   WaitQueue batch_finished_;
   std::set<KernelInodeId> checked_inodes_;  // By check_loss(). Each holds one lookup count.
+  size_t checked_close_count_ = 0;          // By fail_close().
   TaskScope write_tasks_;
   TaskScope loss_checks_{loop_};
 };

@@ -109,7 +109,11 @@ bool WritablePages::may_have_lost_stores(KernelInodeId inode, uint64_t file_hand
 bool WritablePages::record_close(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const uint64_t file_handle = request.get_argument<fuse_flush_in>().fh;
-  if (!may_have_lost_stores(inode, file_handle) || !is_exiting_successfully(request.header.pid)) {
+  // The mapping can have ended with another descriptor.
+  const bool has_lost_stores = services_.errors.has_lost_mapped_stores(inode) &&
+                               !services_.errors.check_descriptor(inode, file_handle);
+  if ((!has_lost_stores && !may_have_lost_stores(inode, file_handle)) ||
+      !is_exiting_successfully(request.header.pid)) {
     return false;
   }
   services_.writer.record_departure(inode);
@@ -120,7 +124,7 @@ bool WritablePages::record_close(const Request& request) {
 }
 
 Task<Result<>> WritablePages::wait_for_loss_records(KernelInodeId inode) {
-  if (may_be_mapped(inode)) {
+  if (may_be_mapped(inode) || services_.errors.has_lost_mapped_stores(inode)) {
     co_await services_.writer.wait_for_inode(inode);
     co_await services_.errors.join();
   }

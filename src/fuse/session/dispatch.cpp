@@ -183,6 +183,7 @@ void KernelSession::release_descriptor(const Request& request) {
   const auto input = request.get_argument<fuse_release_in>();
   file_locks_.release_description_locks(inode, input.fh);
   failed_appends_.record_release(inode, input.fh);
+  store_errors_.record_release(inode, input.fh);
   store_errors_.get_reports().erase_descriptor(inode, input.fh);
   if (recorder_.record_release(request)) {
     --table_.get_inode(inode).open_count;
