@@ -1,6 +1,8 @@
 #include "fs/space/usage_audit.h"
 
+#include "disk/zero_filling_read.h"
 #include "format/group.h"
+#include "format/heartbeat.h"
 #include "fs/space/slot_repair.h"
 #include "runtime/combinators.h"
 
@@ -70,17 +72,41 @@ Task<Result<UnitCounts>> read_allocated_counts(const Volume& volume, UnitCounts 
   co_return allocated;
 }
 
+// The heartbeat sequences that each member has been seen with.
+using ObservedHeartbeats = std::map<NodeId, std::set<uint64_t>>;
+
+// True once every other member has kept writing heartbeats for as long as an eviction takes. The
+// clock would not prove that, since no member is evicted during a pause of the disk.
+Task<Result<bool>> observe_members(const Volume& volume, const View& view,
+                                   ObservedHeartbeats& observed) {
+  const Superblock& superblock = volume.superblock;
+  const Timeouts& timeouts = view.timeouts;
+  const int64_t required_count = (timeouts.partial_failure + timeouts.silence) /
+                                 std::max(timeouts.heartbeat_interval, kRetryInterval);
+  bool is_complete = true;
+  for (const NodeId id : view.get_member_ids()) {
+    const Buffer sector = CO_TRY(co_await read_or_zero_fill(
+        volume.disk, superblock.get_heartbeat_offset(id.slot), superblock.sector_size));
+    const Result<Heartbeat> heartbeat = decode_heartbeat(sector.get_span(), superblock, id.slot);
+    if (heartbeat && heartbeat->id == id) {
+      observed[id].insert(heartbeat->sequence);
+    }
+    is_complete &= id.slot == volume.slot || std::ssize(observed[id]) > required_count;
+  }
+  co_return is_complete;
+}
+
 }  // namespace
 
 Task<Result<>> audit_group_usage(const Volume& volume, const SlotTable& table) {
   EventLoop& loop = volume.get_loop();
-  // By then, a node that writes nothing has been evicted.
-  const TimePoint deadline =
-      loop.get_time() + volume.view->timeouts.partial_failure + volume.view->timeouts.silence;
+  ObservedHeartbeats observed;
   for (std::optional<UnitCounts> previous;;) {
     const std::shared_ptr<const View> view = volume.view;
-    const bool is_exact =
-        view->recoveries.empty() && (view->members.size() == 1 || loop.get_time() >= deadline);
+    bool is_exact = view->members.size() == 1;
+    if (!is_exact && previous) {
+      is_exact = CO_TRY(co_await observe_members(volume, *view, observed));
+    }
     UnitCounts used = CO_TRY(co_await read_used_counts(volume, table));
     const UnitCounts allocated = CO_TRY(co_await read_allocated_counts(volume, used));
     // If the groups change, other nodes allocate from them whatever the result.
@@ -88,7 +114,7 @@ Task<Result<>> audit_group_usage(const Volume& volume, const SlotTable& table) {
       co_return {};
     }
     used = CO_TRY(co_await read_used_counts(volume, table));
-    if (!allocated.covers(used) && is_exact && view == volume.view) {
+    if (!allocated.covers(used) && is_exact && view->recoveries.empty() && view == volume.view) {
       co_return make_error(kErrorCorrupt,
                            "the groups have {} allocated blocks and {} records, but {} and {} are "
                            "in use; nothing is allocated until `rollfs fsck --repair`",
