@@ -44,7 +44,7 @@ Freezer::Freezer(EventLoop& loop, Node& node, FuseSession& session, InspectionSe
   inspection.add_query(kFreezeQuery, std::bind_front(&Freezer::answer_freeze, this));
   inspection.add_query(kThawQuery, std::bind_front(&Freezer::answer_thaw, this));
   inspection.add_query(kFreezeStateQuery, std::bind_front(&Freezer::answer_state, this));
-  node.set_admission_handler([this] { return follow_coordinator(); });
+  node.set_admission_handler([this] { return prepare_incarnation(); });
   update_policy();
 }
 
@@ -67,6 +67,13 @@ Task<Result<Json>> Freezer::run_command(ControlHandler handler, ControlRequest r
     change_ended_.notify_all();
   });
   co_return co_await handler(std::move(request));
+}
+
+Task<> Freezer::prepare_incarnation() {
+  co_await follow_coordinator();
+  if (Incarnation* incarnation = node_.find_incarnation()) {
+    incarnation->get_filesystem().resume_held_seals();
+  }
 }
 
 Task<> Freezer::follow_coordinator() {
@@ -223,7 +230,7 @@ void Freezer::update_policy() {
   }
   incarnation->get_filesystem().get_snapshots().set_maintenance_enabled(
       !is_active() && thawed_policy_ == ChangePolicy::kStart);
-  incarnation->get_filesystem().set_seals_held(must_wait);
+  incarnation->get_filesystem().set_seals_held(must_wait, held_seal_files_);
   if (must_wait) {
     thaw_wait_.emplace(incarnation->get_locks().get_wait_ledger().add_remote_wait());
   }

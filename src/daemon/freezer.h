@@ -24,6 +24,7 @@ class Freezer {
   Task<Result<Json>> answer_freeze(Json query);
   Task<Result<Json>> answer_thaw(Json query);
   Task<Result<Json>> answer_state(Json query);
+  Task<> prepare_incarnation();
   // Freezes or thaws a node that joins, to match the cluster.
   Task<> follow_coordinator();
   // Repeats the query until it is answered. Fails if no other node can know the state.
@@ -47,6 +48,7 @@ class Freezer {
   std::optional<TimePoint> deadline_;
   // A held call can block an invalidation that another node awaits.
   std::optional<WaitLedger::Entry> thaw_wait_;
+  std::shared_ptr<std::set<InodeId>> held_seal_files_ = std::make_shared<std::set<InodeId>>();
   bool is_flushed_ = false;
   uint64_t write_back_count_ = 0;  // Of the session, when it had flushed the writable pages.
   // Since the last thaw, a freeze has timed out.

@@ -181,7 +181,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     budget_.set_cache_size(options.cache_size);
   }
 
-  void set_seals_held(bool is_held) override { seals_.set_held(is_held); }
+  void set_seals_held(bool is_held, std::shared_ptr<std::set<InodeId>> held_files) override {
+    seals_.set_held_files(std::move(held_files));
+    seals_.set_held(is_held);
+  }
+  void resume_held_seals() override { seals_.resume_held_seals(); }
 
   Task<Result<>> commit_deferred_writes() override {
     return files_.get_deferred_writes().commit_all_files();

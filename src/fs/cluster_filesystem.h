@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "disk/block_device.h"
 #include "dlm/lock_manager.h"
@@ -86,7 +87,11 @@ class ClusterFilesystem : public Filesystem {
   virtual void set_options(const FilesystemOptions& options) = 0;
 
   // While true, no close seals its file. An open of such a file for writing waits for the seal.
-  virtual void set_seals_held(bool is_held) = 0;
+  // `held_files` has the files whose seals were held and are not done, and outlives the
+  // incarnation.
+  virtual void set_seals_held(bool is_held, std::shared_ptr<std::set<InodeId>> held_files) = 0;
+  // Takes over the seals that earlier incarnations have left in `held_files`.
+  virtual void resume_held_seals() = 0;
 
   // Commits the deferred changes, and removes their write intents.
   virtual Task<Result<>> commit_deferred_writes() = 0;

@@ -85,8 +85,18 @@ void SealOperations::start_sealing(InodeId id) {
   if (cached ? !cached->get_fields().seals_on_close : !is_candidate) {
     return;
   }
-  Task<Result<>> sealing = is_held_ ? seal_after_hold(id) : seal_closed_file(id);
-  (is_held_ ? held_tasks_ : tasks_)
+  spawn_seal(id, is_held_);
+}
+
+void SealOperations::resume_held_seals() {
+  for (const InodeId id : std::exchange(*held_files_, {})) {
+    spawn_seal(id, /*is_held=*/true);
+  }
+}
+
+void SealOperations::spawn_seal(InodeId id, bool is_held) {
+  Task<Result<>> sealing = is_held ? seal_after_hold(id) : seal_closed_file(id);
+  (is_held ? held_tasks_ : tasks_)
       .spawn_inline(then(std::move(sealing), [id](const Result<>& result) {
         // After ETXTBSY, the close of the other writer seals the file.
         if (!result && result.error().code != ETXTBSY && result.error().code != ESTALE) {
@@ -111,6 +121,7 @@ void SealOperations::set_held(bool is_held) {
 }
 
 Task<Result<>> SealOperations::seal_after_hold(InodeId id) {
+  held_files_->insert(id);
   LockGuard guard;
   {
     ++waiting_seal_count_;
@@ -121,7 +132,12 @@ Task<Result<>> SealOperations::seal_after_hold(InodeId id) {
       co_await hold_ended_.wait();
     }
   }
-  co_return co_await seal_closed_file(id);
+  const Result<> result = co_await seal_closed_file(id);
+  // Any other error can come from the end of the incarnation.
+  if (result || result.error().code == ETXTBSY || result.error().code == ESTALE) {
+    held_files_->erase(id);
+  }
+  co_return result;
 }
 
 Task<Result<>> SealOperations::seal_closed_file(InodeId id) {
