@@ -15,3 +15,9 @@ of the holder's dispatcher would be denied, and through those every further one.
 **Cost:** One listing of `/proc` per overflow. An unrelated job that started during the gap is denied too if it has such a parent.
 
 **Test:** `regressions/locks/lost_lock_unreported_orphans.py`. `known_issues/names/lost_lock_orphan_in_pid_namespace.py` shows the rest.
+
+## A race in the first fix
+
+The scenario failed once in a loaded run of all tests: after the eviction, both orphans could write. By reading, an orphan of unknown origin
+was denied only once the scan had reached its former parent, and did not wait for that. Such a caller now waits for the scan of all processes, and 21 runs
+at a load average of 100 to 200 passed. It still passes if the scan of the holder itself blocks.

@@ -108,10 +108,10 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   const DiskStatistics after = get_disk_statistics();
   EXPECT_EQ(after.write_count, before.write_count);
   EXPECT_EQ(after.discard_count, before.discard_count);
-  // The disk rejects a write, or the check of the key that precedes one after a pause.
+  // Either the disk rejects a write, or the node finds its key missing before it sends one.
   if (after.fenced_command_count == before.fenced_command_count) {
     const auto has_checked_key = [&] {
-      return read_file(get_directory() / "logs/node-1.log").find("is no longer registered") !=
+      return read_file(get_directory() / "logs/node-1.log").find("reservation key") !=
              std::string::npos;
     };
     EXPECT_TRUE(wait_until(has_checked_key, kRecoveryTimeout));

@@ -174,6 +174,9 @@ Task<Result<>> LostLockBarrier::check_caller(const Request& request) {
                                               (table_.is_exported() && is_kernel_thread(*caller)));
   std::vector<pid_t> process_ids =
       lineage_.list_ancestors(caller.value_or(ProcessIds()).process_id);
+  if (!is_denied && std::ranges::count(process_ids, ProcessLineage::kUnknownParent) > 0) {
+    co_await full_scans_.join();  // Any process can be its former parent.
+  }
   for (std::optional<ProcessIds> ids = caller; ids; ids = read_process_ids(ids->parent_id)) {
     process_ids.push_back(ids->process_id);
   }
