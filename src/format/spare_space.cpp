@@ -14,7 +14,7 @@ constexpr size_t kRedirectionEighths = 5;
 constexpr size_t kMinShareCount = 4;
 // Covers the sectors of one operation.
 constexpr size_t kMinRegionCount = 16;
-// The headers of a log, and the window of a reused ring.
+// Covers the headers of a log.
 constexpr size_t kOverheadRegionCount = 4;
 constexpr size_t kMaxReservedShareCount = 64;
 
@@ -113,14 +113,24 @@ RedirectionBudget compute_redirection_budget(const View& view, const Superblock&
           std::max(free_count / std::max(view.members.size(), kMinShareCount), kMinRegionCount)};
 }
 
+// Scales with the slot tables, which are most of the spare space of a converted volume.
+uint64_t get_log_window_size(const Superblock& superblock) {
+  return superblock.slot_table_size / 32 / kBlockSize * kBlockSize;
+}
+
 bool has_spare_reserve(const View& view, const Superblock& superblock) {
-  if (view.quarantine.is_empty()) {
+  if (!superblock.has_format_2 || view.quarantine.is_empty()) {
     return true;
   }
+  const auto [region_size, free_count] = count_free_regions(view, superblock);
   const size_t node_count =
       std::min(view.members.size() + view.recoveries.size() + 1, kMaxReservedShareCount);
-  return count_free_regions(view, superblock).region_count >=
-         node_count * (kMinRegionCount + kOverheadRegionCount);
+  const size_t reserved_count = (node_count * (kMinRegionCount + kOverheadRegionCount)) +
+                                (2 * get_log_window_size(superblock) / region_size);
+  View unquarantined_view = view;
+  unquarantined_view.quarantine = {};
+  const size_t total_count = count_free_regions(unquarantined_view, superblock).region_count;
+  return free_count >= std::min(reserved_count, total_count / 2);
 }
 
 }  // namespace rollfs

@@ -31,8 +31,13 @@ struct RedirectionBudget {
 
 RedirectionBudget compute_redirection_budget(const View& view, const Superblock& superblock);
 
-// True if the spare space that remains covers the failure of one more member and of all others,
-// up to 64, with the smallest budget.
+// In format 2, the writes of a ring that are in flight end within this size of the completed ones.
+// The next mount in the slot of a failed node redirects up to two windows. The two nodes can run
+// different releases, so another size needs a new disk format.
+uint64_t get_log_window_size(const Superblock& superblock);
+
+// True if the spare space that remains covers one more mount, and then the failure of all members,
+// up to 64, with the smallest budget. The reserve is at most half of the spare space.
 bool has_spare_reserve(const View& view, const Superblock& superblock);
 
 }  // namespace rollfs

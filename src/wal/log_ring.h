@@ -13,16 +13,6 @@ inline uint64_t get_log_copy_distance(const Superblock& superblock) {
   return get_log_ring_size(superblock) / 2 / superblock.sector_size * superblock.sector_size;
 }
 
-// In format 2, the writes of a ring that are in flight end within this size of the completed ones.
-// Each mount in the slot of a failed node redirects up to two windows, so a window is a small part
-// of the spare region and of the slot tables that serve as spare space.
-inline uint64_t get_log_window_size(const Superblock& superblock) {
-  const uint64_t spare_size =
-      superblock.spare_size + (superblock.slot_count / 4 * superblock.slot_table_size);
-  const uint64_t size = std::min(spare_size / 512, superblock.slot_table_size / 32);
-  return std::max({size / kBlockSize * kBlockSize, kBlockSize, 2UL * superblock.sector_size});
-}
-
 // The log of one slot.
 struct LogLocation {
   EventLoop& loop;

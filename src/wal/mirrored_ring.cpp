@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "format/spare_space.h"
 #include "runtime/combinators.h"
 #include "wal/metadata_device.h"
 

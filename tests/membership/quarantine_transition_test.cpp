@@ -65,6 +65,36 @@ TEST_F(QuarantineTransitionTest, FailuresWithinTheirBudgetsLeaveSpareSpace) {
   }
 }
 
+TEST_F(QuarantineTransitionTest, LogWindowWithoutASpareRegionIsThatOfRelease130) {
+  superblock_.spare_size = 0;
+  EXPECT_EQ(get_log_window_size(superblock_), 32 * kKiB);
+}
+
+TEST_F(QuarantineTransitionTest, OneFailureLeavesTheReserveOfAConvertedVolumeWithAllSlotsInUse) {
+  for (const auto& [slot_count, sector_size] : {std::pair(13U, 4096U), std::pair(48U, 512U)}) {
+    superblock_ = plan_layout(128 * kMiB * slot_count, sector_size).value();
+    ASSERT_EQ(superblock_.slot_count, slot_count);
+    superblock_.has_format_2 = true;
+    superblock_.spare_size = 0;
+    view_ = {};
+    view_.used_slot_count = superblock_.slot_count;
+    view_.members.resize(slot_count - 1);
+    const RedirectionBudget budget = compute_redirection_budget(view_, superblock_);
+    const DiskRange records{superblock_.get_group_offset(1),
+                            budget.region_count * budget.region_size};
+    ASSERT_THAT(start_redirections(view_, superblock_, {&records, 1}), testing::IsEmpty());
+    EXPECT_TRUE(has_spare_reserve(view_, superblock_)) << "slot_count=" << slot_count;
+  }
+}
+
+TEST_F(QuarantineTransitionTest, OnlyFormat2NeedsASpareReserve) {
+  withhold_ranges(view_, list_spare_areas(view_, superblock_));
+  superblock_.has_format_2 = true;
+  EXPECT_FALSE(has_spare_reserve(view_, superblock_));
+  superblock_.has_format_2 = false;
+  EXPECT_TRUE(has_spare_reserve(view_, superblock_));
+}
+
 TEST_F(QuarantineTransitionTest, SectorOfALargeRedirectionMovesAlone) {
   const DiskRange records{superblock_.get_group_offset(1), kMaxRedirectionSize};
   start_redirections(view_, superblock_, {&records, 1});

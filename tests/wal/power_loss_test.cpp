@@ -14,8 +14,6 @@ class PowerLossTest : public LogTest {
 
   PowerLossTest() : LogTest(GetParam() % 2 == 0 ? 4096 : 512) {
     superblock_.has_format_2 = GetParam() > 4;
-    // Without a spare region, the window of the log admits only one of these entries at a time.
-    superblock_.spare_size = superblock_.has_format_2 ? 64 * kMiB : 0;
   }
 
   // Sector 0 thus holds the number of the last operation.

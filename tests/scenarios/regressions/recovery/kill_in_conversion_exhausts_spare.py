@@ -5,47 +5,21 @@ replay its log. A checkpoint can precede the kill, so the scenario makes several
 --control waits for a checkpoint before the kill.
 """
 
-import contextlib
 import os
 import signal
 import subprocess
 import sys
-import tempfile
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from disk_image import CHECKPOINT_TIMEOUT
+from external_disk import ExternalDiskCluster, serve_disk
 from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rollfs
 
 DIRECTORY_COUNT, FILES_PER_DIRECTORY = 8, 500
 ATTEMPT_COUNT = 4
 RECOVERY_TIMEOUT = 35
-
-
-class ExternalDiskCluster(Cluster):
-    def __enter__(self) -> "ExternalDiskCluster":
-        run_rollfs("cluster", "up", self.directory, "--nodes", self.node_count, *self.arguments)
-        return self
-
-
-@contextlib.contextmanager
-def serve_disk() -> Iterator[str]:
-    with tempfile.TemporaryDirectory() as directory:
-        options = "--size 1G --sector-size 4096 --listen 127.0.0.1:0 --latency 500us".split()
-        server = subprocess.Popen(
-            [BINARY, "disk", "serve", f"{directory}/image", *options],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            text=True,
-        )
-        try:
-            assert server.stdout
-            yield server.stdout.readline().split()[2]
-        finally:
-            server.terminate()
-            server.wait()
 
 
 def create_files(directory: str) -> None:
@@ -91,7 +65,7 @@ def is_recovered_in_time(cluster: Cluster) -> bool:
 
 def main() -> int:
     for _ in range(1 if "--control" in sys.argv else ATTEMPT_COUNT):
-        with serve_disk() as url:
+        with serve_disk("--size", "1G", "--sector-size", "4096", "--latency", "500us") as url:
             run_rollfs("mkfs", url, "--format", "1")
             with ExternalDiskCluster(2, arguments=["--disk", url]) as cluster:
                 if not is_recovered_in_time(cluster):
