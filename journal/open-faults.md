@@ -5,12 +5,13 @@ The open bugs, misses and unfinished work, with the worst first in each group. R
 ## Bugs with a scenario
 
 The [known issues](../docs/known-issues.md) name each scenario, with its trigger and effect. [bugs/](bugs) has the attempt, the proof or the analysis,
-mostly under the same name. For most, no fix has been tried yet.
+mostly under the same name. For those in no row of this table, no fix has been built.
 
 | State of the fix | Scenarios |
 |---|---|
-| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `freeze_blocks_sendfile`, `late_exit_blocks_rewritten_file`, `kills_exhaust_small_converted_volume`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | `replaced_name_link_gives_enoent`, `commands_change_frozen_volume`, `old_release_appends_shared_noappend_write` |
+| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Tried, and failed or undone** | [`directory_rename_after_kill_publishes_loss`](bugs/remote_directory_rename_publishes_loss.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, `preallocation_stalls_remote_truncation` |
+| **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
 ## Bugs by area
@@ -21,15 +22,15 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 - With `durability=close`, no command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested. An overwrite
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
-- The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. Its pages are not
-  [watched](mapped-reads.md) across a crash of the daemon, or an upgrade from or to 1.2.1.
-- The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node has recorded them, and through older hard links.
-  A process that exits without checking `close` [can learn nothing](bugs/munmap_with_descriptor_loses_stores.md) of a loss on format 1, for a locked file, or beside another local `O_RDWR` descriptor.
+- The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
+  [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
+- The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node has recorded them, and through older hard links of 1.3.0 or format 1.
+  A process that exits without checking `close` [can learn nothing](bugs/exit_hides_lost_stores.md) of a loss, and readers get no error before the rejoin, on format 1 or in [narrow cases](bugs/unchecked_descriptor_hides_lost_stores.md).
 - The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
-- A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans.
-- A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon.
+- A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans if it runs out of space or the rejoin takes over 25 s.
+- A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon. Its file then gives `EIO`.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
-- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file after its first `msync` or if its pages are not watched.
+- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file if its pages are not watched.
 - A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_read_only_reader_misses_commit.md) of a dead writer's commit, and gets an error.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
@@ -39,36 +40,38 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A sector that reads back correctly and reverts later is served without an error, and `fsck` misses such a reverted rename within one directory.
 - A converted group whose last record is in use has no copy of its header.
 - An offline rebuild erases the damage list.
-- Record 0 has no copy. If it is zeroed on a volume without snapshots, no quota is enforced until `fsck --repair`.
-- An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file that keeps changing, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
-  A quota whose top directory has lost its name and its inode cannot be deleted. `snapshot diff` once omitted a file that `fsck --repair` had partly zeroed.
+- Record 0 has no copy. If it is zeroed on a volume without snapshots, that is listed as damage, but no quota is enforced or set until `fsck --repair`.
+- An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file whose other link keeps moving, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
+  A quota whose top directory has lost its name and its inode can be deleted only after `fsck --repair`. `snapshot destroy --wait` can give `ENOSPC` after the destruction.
+  `snapshot diff` waits 30 s for a lost copy of a record.
 - The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
-- A stale bucket together with a stale bitmap makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
-- In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently, and a damaged log header
+- A stale bucket together with a stale bitmap and stale copies of its header makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
+- In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently unless an `fsync` has confirmed it, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
 - In format 2 that remains for a sector that leads to pending names and is damaged between the replay and the adoption. A table sector without a copy in the log leaks
   its space until a repair.
 - An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, after up to 1 s, by a node that has changed something since the image.
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
-- In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector.
+- In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector, if that version is at most the number of lost entries plus 1.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
-- An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair. That one turns a damaged extent node into zeros, and names the file.
+- An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
-- A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) if its view is empty, or has a pending recovery or another release. It can then block the original.
+- A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) on a device without a WWID, or if none was recorded. It can then block the original.
 
 ### Failures and rejoins
 
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
   reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
-  So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row.
+  So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row, or at six by `SIGKILL`.
+  A rejoin or a crash [forgets](handover-audit.md) which calls the kernel repeats, so one that loses a second race gives `ESTALE`.
 - The successor of a daemon of 1.3.0 does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
-- The kernel drops fork events beyond about 100,000 while no daemon runs. An orphan among those processes can [write after a lost lock](recorded-losses.md#processes-that-lose-a-lock). The log warns of it.
+- A daemon without fork events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). A former holder [can write through a new mount](bugs/lost_lock_holder_uses_new_mount.md) in some cases.
 - During a lease expiry, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.
   Each file gets a forced size update.
@@ -91,11 +94,11 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
   Overwrites failed after three or four kills.
 - Simulator seed 1199 once stalled for 30.2 s on a nearly full volume across two failures, and then gave `ENOSPC`. Not traced.
-- A replay waits for every member, and for up to an hour if the spare space is exhausted. Each mount in a failed node's slot takes 32 to 64 KiB of it, so 20 to 50 failures suffice on a small, converted volume.
+- A replay waits for every member, and for up to an hour if the spare space is exhausted. Joins are refused before that, so only repeated writes or simultaneous joins exhaust it. Each mount in a failed node's slot takes up to 64 KiB of it.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
-  100 ms on SCSI or 1 s on NVMe; the writes of `mkfs` and `fsck --repair`, and of a node whose log a repair has replayed; a fenced node's writes outside its log, which a growth
-  makes; a reused log on format 1; late writes to both copies of a view, a superblock or a live log entry; and a repeated heartbeat that hides a renewal in the second before a fencing.
-- A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused. On iSCSI, no node joins beyond about 800 registrations.
+  100 ms on SCSI or 1 s on NVMe; the writes of a killed `mkfs` or `fsck --repair`; a fenced node's writes outside its log, which a growth
+  makes; a reused log on format 1; and late writes to both superblocks. Under protocol 1.2, one reverted view and a crash of all nodes can need `fsck --repair`.
+- A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused; the paused one stops when it resumes. On iSCSI, no node joins beyond about 800 registrations.
 - Calls wait instead of failing if all sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
   during an outage of the whole disk if half of those members are also unreachable, or one after 30 s.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
@@ -113,12 +116,11 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 ### Names and permissions
 
-- The peer traffic of a node of 1.2.1 can be read, and that of 1.2.0 [forged](bugs/altered_peer_frames.md). A host without the secret can delay joins.
-- Under protocol 1.2, user ID 0 with unknown credentials [passes as a former owner](bugs/uninspectable_root_acts_as_owner.md) without capabilities in the races of `open`, `link` and the sticky bit.
+- The peer traffic of a node of 1.2.1 [can be read](bugs/altered_peer_frames.md). A host without the secret can delay joins by opening 4,096 connections during each handshake.
 - An uninspectable caller can still [apply an old ACL to a new group, or restore an old mode](pushed-permissions.md#two-races) for one check, if it does not run between its reply and a remote change.
-  Its `chown` [needs only `CAP_CHOWN`](bugs/chown_without_fowner_clears_set_id.md) to clear the set-ID bits. Its `chown(path, -1, -1)` [keeps them](bugs/chown_keeps_set_id.md) if the file has capabilities, or the caller is neither root nor the owner.
+  A non-owner's `chown(path, -1, -1)` [has no effect](bugs/chown_keeps_set_id.md) instead of `EPERM` while the node has the file open for writing.
+- An overlay can [refuse a permitted caller](bugs/overlay_refuses_caller_without_capabilities.md) after another node or an ACL has changed the permissions, or after a restart. Through one, root without capabilities keeps a directory's set-group-ID bit when it removes an ACL.
 - An uninspectable change of a name that depends on supplementary groups [gives `ESTALE`](bugs/uninspectable_changes_give_estale.md) after two overlapping changes of the permissions, and that of nfsd or `bind` after one.
-- After a killed `enable-acls` beside a member of 1.2.1, a node can [ignore directories' ACLs](bugs/rejoin_during_enable_acls.md) for 250 ms.
 - A POSIX lock can [outlive its process](bugs/posix_lock_outlives_process.md) if the descriptor is closed during the wait, and the caller is uninspectable.
   It also [stays after a `dup2`](bugs/posix_lock_leaks_after_dup2.md) of such a caller, or one just before the request arrives.
 - After another node's `chown`, the new owner [gets `EPERM`](bugs/new_owner_gets_eperm.md) until a `stat` or a lookup: under protocol 1.2, except for an open regular file.
@@ -128,9 +130,9 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - `check_moved_inode()` answers some revalidations of hard links with `EINTR`, to keep the mounts on their dentries. The kernel hides the call, but does not force that error.
 - In races, the [wrong file's watches](bugs/rmdir_hides_live_directory.md) can end.
 - `RENAME_NOREPLACE` can give a [false `EEXIST`](bugs/rename_claims_twice.md) if its node is evicted or upgraded between its lookups, and another node removes its cached source and adds the target meanwhile.
-- The `link` of a name that [keeps being replaced](bugs/link_of_replaced_name_enoent.md) fails for 3 to 5% of the calls during live upgrades, and for up to 1% with three local callers, against 0.25% on ext4.
+- The `link` of a name that [keeps being replaced](bugs/link_of_replaced_name_enoent.md) fails for up to 1% of the calls with three local callers, against 0.25% on ext4.
 - The handle of an uncached directory can give `ESTALE` if it is renamed remotely while a local rename is pending, or its lookup takes over 1 s
-  ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms.
+  ([handles](file-handles.md#pitfalls)). With `O_PATH`, a handle [finds a removed file](bugs/handle_opens_removed_file.md) for about 5 ms, if that was in use during an earlier remote change.
 - A starved thread delays another node's change of a file whose first LOOKUP or CREATE reply it has yet to process. Avoiding
   that costs a request per scratch file ([late callers](late-callers.md#what-the-kernel-forces)).
 - `open` with `O_CREAT` can fail with `ESTALE` after two races in one call, if its caller is outside the daemon's PID namespace or
@@ -141,8 +143,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [25 s, or 1 s](bugs/locked_parent_detaches_mount.md) beside a local change of directories,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
 - If a daemon without root cannot open the parent, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
-- Any path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) while a local `rename` runs.
-  The kernel forces that while the rename waits for its locks. The lookup could wait for one whose request has arrived, but does not.
+- A path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) if, at both attempts, a local `rename` holds its locks and has not sent its request.
 - A lookup of overlayfs or nfsd under a directory's lock can [wait 11 s](bugs/absent_name_blocks_directory.md) for cached absent names. From reading.
 - `directory_rename_estale` got one `ESTALE` on saturated CPUs, and none in 132,000 further renames. Not traced.
 - One `rename` gave `ESTALE` [in 142 freezes](bugs/upgrade_fails_directory_rename.md).
@@ -170,7 +171,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - On disk format 1, [appends to blocks that 1.2.0 has preallocated](bugs/full_volume_overwrite_enospc.md) can take the reserve of a full volume, and large overwrites then
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
-- Volumes of earlier releases have no reserve of records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
+- On a volume of an earlier release, files can already have the reserved records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
 - Under a [snapshot](snapshot-retention.md) on a full volume, a store to a page that was written back during its creation relies on the reserve. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
   meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
 - The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and makes `snapshot diff` compare all files; an offline repair frees that space. One node at a time frees that space, at about 5,000 files/s.
@@ -217,7 +218,7 @@ Tester models reported these on a development version whose commits are lost. Th
 ### Stalls
 
 - A node that dies in the 20 ms in which a [snapshot](snapshot-creation.md) suspends pending names can stall the creates of that moment until its recovery, since they need
-  buckets that it holds. That is reasoned, not measured. No snapshot can be created while a node is unreachable, or takes over 450 ms for two replies.
+  buckets that it holds. That is reasoned, not measured. No snapshot can be created while a node is unreachable, or with round trips of 400 ms.
 - [Some costs](many-watchers.md#what-remains) of revocations, and of fencing on disk format 1, still grow faster than the node count.
 - Release 1.1 exceeded P5's 30 s on saturated CPUs: by 1,000 nodes that read and append to the same files, and, with up to 40 s, by 64
   nodes that append to 16 logs without forwarding after a failure. For 1.2, the first was only [simulated](read-forwarding.md).
@@ -275,7 +276,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 - **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode, which fails
   3 of 720 further runs of the repair and diff tests. Its general message about that also appears for a new `lost+found`.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
-- **A freeze of the reclaim of orphans**, and of seals. Both continue.
+- **A freeze of the reclaim of orphans.**
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
 - **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
@@ -288,7 +289,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 ### Platforms and measurements
 
 - Sealed files have not been tested on a kernel before 6.6, or with a daemon without root.
-- A gateway has not been fenced while a client held a lock. The barrier after a lost lock cannot identify a client, so it keeps writing other files.
+- A gateway has not been fenced while a client held a lock. The barrier, which then refuses the changes of all clients, was tested with a loop device.
 - The checks of the initiator and of the write cache have not run on NVMe, nor the renewal after a lost heartbeat on a device.
 - The fixes for [cloned hosts](bugs/cloned_hosts_join_together.md), [path errors](bugs/multipath_error_fences_node.md) and [medium errors](bugs/medium_error_stops_recovery.md) have run only against mocks.
   The [tests of 1.2.1](verification-1.2.1.md#not-tried) had no SCSI or NVMe target, kernel NFS server, older kernel or mount without root.
@@ -298,7 +299,7 @@ These were misses or losses then, and have not been measured again. Each link ha
   calls in flight fail at once, so a forwarded write can follow its `EIO` by up to 3 s,
   a failed LOOKUP detaches the mounts below its name, and a request older than 65,536 others gets `ECONNABORTED`, or hangs
   the mount if a thread of the dead daemon waits for it. Before Linux 6.18 and without root, a name whose invalidation the crash prevented keeps
-  its file until the kernel needs memory. The identifier of a process that lost a lock can be reused between the crash and the restart.
+  its file until the kernel needs memory.
   The failure of resent requests after a second crash has no test. `top` cannot tell a lost node from an unmounted one.
 - The examples of [Containers](../docs/containers.md) have not run with Docker, Podman or Kubernetes. Podman 4.3 could not start a container, since the test machine did not let it raise `RLIMIT_NOFILE`.
 - Name revocation has not run on a kernel without `FUSE_EXPIRE_ONLY`. After a live upgrade from 1.1.1, a kernel before 6.2 that has
@@ -313,22 +314,15 @@ These were misses or losses then, and have not been measured again. Each link ha
 - The model check of snapshots has run about 2,000 of its 10,000 seeds, and the checker did not finish two of them in 120 s. It compares times and permissions only between
   reads, and no extended attributes.
 - Beside builds that saturated the CPUs, `parent_chown_breaks_getcwd` saw an old path, and `ring_read_into_unwatched_pages` got `EIO` from `msync`, in one of three runs. Neither was traced, or [repeated](ci-stability.md).
-- With the code of `writeback`, two cases lost their tests: the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce, and a crash with an uncommitted extended attribute.
-- No test shows that a second write commits while a watcher is unreachable. It can now wait for the master of the page lock.
-- These scenarios relied on protocol 1.1 or release 1.2.0, and probably no longer reach their triggers: `inflated_size_stays_hidden`,
-  `restart_kills_limited_appender`, `upgrade_keeps_soft_size_limit`, `round_trip_leaks_mapped_file` and `fallocate_blocks_rollback`.
-- No test bounds the whole stall of an isolation that overlaps a pause of the disk. `RepeatedFailureTest` no longer bounds a failure right after the repair of a link.
-- `SpaceTest.Pool*` and `FullVolumeOverwriteTest.CrashLeavesAWholeWriteAndReturnsTheBorrowedBlocks` pass only because they end the quarantine as an operator would.
-- The simulator's clients take `EDQUOT` and `ENOSPC` for one error. The chaos verdict counts demotions of healthy nodes, but accepts them.
+- No test has the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce.
+- These scenarios [pass without their mechanism](restored-tests.md): `inflated_size_stays_hidden`, `restart_kills_limited_appender`, `mapping_zeroes_append_old_protocol` and `mixed_release_sqlite_loss`.
+- The simulator ends the quarantine of a converted volume once only its reserve is left, so it cannot notice a needless refusal of a join. The chaos verdict counts demotions of healthy nodes, but accepts them.
 - No test shows the `ENOENT` of `link` that the kernel forces. Since the encryption, `MixedVersionTest` does not check that frames have protocol 1.3 after `finalize`.
 - No test reaches the wait for the thread of a killed worker, or that of the first `open` for a `stat`.
-- `queued_ring_append_eintr` needs only one success. In one run, 469 of its 720 appends gave `EINTR`, against none on 1.2.1.
-- The simulator's client accepts an unknown outcome of every interrupted forwarded write, and `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
+- `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
 - The handover sections `fuse.process_lineage`, `fuse.watched_pages`, `fuse.immutable_files` and `fuse.program_versions` have no golden bytes.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
-- Since `writeback` defers nothing, the triggering call of five scenarios fails itself, and they do not reach their assertion on `fsync` or `sync`: `undone_rename_fsync_succeeds`,
-  `crash_hides_undone_rename`, `tune_before_fencing_hides_loss`, `daemon_crash_sync_hides_loss` and `migration_sync_hides_loss`. No second reader has checked them.
 - No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have not run on a block device, and their test depends on the speed of the machine: it times out under ThreadSanitizer.
 - Two reproducers [cannot pass as written](verification-1.2.md#two-reproducers-that-cannot-pass-as-written).
