@@ -33,9 +33,7 @@ def check_changes(cluster: Cluster) -> int:
     os.mkdir(path)
     deadline = get_time() + DURATION_S
     user_path = cluster.get_path(0 if "--control" in sys.argv else 1, "directory")
-    user = multiprocessing.get_context("fork").Process(
-        target=run_user, args=(user_path, deadline)
-    )
+    user = multiprocessing.get_context("fork").Process(target=run_user, args=(user_path, deadline))
     user.start()
     trial_count = change_count = 0
     while get_time() < deadline:
