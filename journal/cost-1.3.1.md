@@ -18,5 +18,14 @@ dd if=/dev/zero of=MOUNTPOINT/file bs=4k count=3000    # on a local cluster of 2
 Every run held the rate without an error. Each version missed the p99 of 25 ms once, in the run in which its CPUs waited
 longest for the host (30 s, against 2 to 16 s). An earlier series with `17daa56b` gave 13.6, 16.0 and 9.2 ms for 1.3.0, against 10.5, 10.2 and 11.0 ms.
 
+A later series compared `ed53a37e`, with the fixes of quotas, late writes and lost stores, in the same way. Every run held the rate without an error, and each `fsck` was clean.
+
+| Measure, in the order of the runs | 1.3.0 | `ed53a37e` |
+|---|---|---|
+| Scratch p99, ms | 14.1, 9.0, 8.6 | 9.2, 10.1, 10.2 |
+| Frame p50, ms | 295, 199, 186 | 270, 303, 287 |
+| Disk commands per scratch file | 7.4, 8.0, 8.0 | 8.6, 8.7, 9.0 |
+| CPU time of the daemons per scratch file, us | 1,696, 1,515, 1,406 | 1,527, 1,699, 1,637 |
+
 Small writes pay for the [order of data and log entry](bugs/two_damaged_sectors_undo_write.md), which adds a round trip. That cause is
 counted, not measured by itself. The capacity has not been measured.

@@ -9,7 +9,7 @@ mostly under the same name. For those in no row of this table, no fix has been b
 
 | State of the fix | Scenarios |
 |---|---|
-| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `bystander_blocks_reads`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
 | **Tried, and failed or undone** | [`directory_rename_after_kill_publishes_loss`](bugs/remote_directory_rename_publishes_loss.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, `preallocation_stalls_remote_truncation` |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |

@@ -93,11 +93,12 @@ FuzzTarget make_mount_handover_target() {
       make_section_target(
           std::make_shared<const Bytes>(encode_sample_session_state()),
           {"fuse.descriptor_counts", "fuse.failed_appends", "fuse.immutable_files",
-           "fuse.inflated_sizes", "fuse.inodes_with_lost_stores", "fuse.lost_file_locks",
-           "fuse.lost_lock_suspects", "fuse.name_expiry", "fuse.permission_refresh",
-           "fuse.process_lineage", "fuse.program_versions", "fuse.resolved_names",
-           "fuse.running_programs", "fuse.shared_losses", "fuse.suspect_counts",
-           "fuse.uncounted_handles", "fuse.unreported_losses", "fuse.watched_pages"},
+           "fuse.inflated_sizes", "fuse.inodes_with_lost_mappings", "fuse.inodes_with_lost_stores",
+           "fuse.lost_file_locks", "fuse.lost_lock_suspects", "fuse.name_expiry",
+           "fuse.permission_refresh", "fuse.process_lineage", "fuse.program_versions",
+           "fuse.resolved_names", "fuse.running_programs", "fuse.shared_losses",
+           "fuse.suspect_counts", "fuse.uncounted_handles", "fuse.unreported_losses",
+           "fuse.watched_pages"},
           restore_mount_state),
   });
 }

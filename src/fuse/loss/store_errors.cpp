@@ -1,5 +1,7 @@
 #include "fuse/loss/store_errors.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/protocol/file_handle.h"
@@ -10,6 +12,7 @@ namespace {
 constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
 constexpr SnapshotSection kUnreportedLossSection{"fuse.unreported_losses", SectionKind::kCritical};
 constexpr SnapshotSection kSharedLossSection{.tag = "fuse.shared_losses"};
+constexpr SnapshotSection kMappingInodeSection{.tag = "fuse.inodes_with_lost_mappings"};
 // In the value of EntryKind::kUnreportedLoss.
 constexpr uint64_t kIncludesDataFlag = 1U << 31U;
 constexpr uint64_t kSharedFlag = 1U << 30U;
@@ -25,6 +28,7 @@ void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
     log_warning("stores to a mapping of inode {} are lost: {}", id.number, error.to_string());
     signaler_.add_file(id.number);
   }
+  inodes_with_lost_mappings_.insert(inode);
   record_loss(id, inode, {error.code == ENOSPC ? ENOSPC : EIO, /*includes_data=*/true});
 }
 
@@ -106,6 +110,7 @@ void StoreErrors::erase_inode(KernelInodeId inode) {
     return;
   }
   inodes_with_lost_stores_.erase(inode);
+  inodes_with_lost_mappings_.erase(inode);
   signaled_inodes_.erase(inode);
   for (const EntryKind kind :
        {EntryKind::kLostStores, EntryKind::kNotifiedHandle, EntryKind::kLostChange}) {
@@ -120,7 +125,7 @@ void StoreErrors::publish_loss(KernelInodeId inode) {
   record.set_entry(EntryKind::kLostChange, inode, 0,
                    (static_cast<uint64_t>(loss.error_code) << 32U) | loss.handle_limit);
   if (inodes_with_lost_stores_.contains(inode)) {
-    record.set_entry(EntryKind::kLostStores, inode, 0);
+    record.set_entry(EntryKind::kLostStores, inode, 0, has_lost_mapped_stores(inode) ? 1 : 0);
   }
   for (const uint32_t handle : loss.notified_handles) {
     record.set_entry(EntryKind::kNotifiedHandle, inode, handle);
@@ -198,6 +203,9 @@ std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
+  if (!inodes_with_lost_mappings_.empty()) {
+    writer.write_section(kMappingInodeSection, [&] { writer.write(inodes_with_lost_mappings_); });
+  }
   if (has_unreported_loss()) {
     writer.write_section(kUnreportedLossSection, [&] { writer.write(unreported_losses_); });
     writer.write_section(kSharedLossSection, [&] { writer.write(shared_losses_); });
@@ -211,6 +219,9 @@ void StoreErrors::restore_state(SnapshotReader& reader) {
     reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
                    "an inode with lost stores is unknown or has no error");
   }
+  reader.read_section(kMappingInodeSection, [&] { reader.read_into(inodes_with_lost_mappings_); });
+  reader.require(std::ranges::includes(inodes_with_lost_stores_, inodes_with_lost_mappings_),
+                 "an inode with a lost mapping has no lost stores");
   reader.read_section(kSharedLossSection, [&] { reader.read_into(shared_losses_); });
   reader.read_section(kUnreportedLossSection, [&] { reader.read_into(unreported_losses_); });
 }
@@ -240,6 +251,9 @@ void StoreErrors::recover_state() {
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kLostStores)) {
     inodes_with_lost_stores_.insert(entry.inode);
+    if (entry.value != 0) {
+      inodes_with_lost_mappings_.insert(entry.inode);
+    }
   }
   for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnreportedLoss)) {
     const InodeId id{entry.key, static_cast<uint32_t>(entry.value >> 32U)};

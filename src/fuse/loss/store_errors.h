@@ -92,7 +92,7 @@ class StoreErrors {
   }
   // False if only writes are lost.
   [[nodiscard]] bool has_lost_mapped_stores(KernelInodeId inode) const {
-    return signaled_inodes_.contains(inode);
+    return inodes_with_lost_mappings_.contains(inode);
   }
   // While this is false, check_publication() succeeds.
   [[nodiscard]] bool has_unreported_loss() const { return !unreported_losses_.empty(); }
@@ -169,7 +169,8 @@ class StoreErrors {
   std::set<InodeId> pending_withdrawals_;
   std::map<KernelInodeId, Loss> losses_;
   std::set<KernelInodeId> inodes_with_lost_stores_;      // A subset of the keys of `losses_`.
-  std::set<KernelInodeId> signaled_inodes_;              // The same.
+  std::set<KernelInodeId> inodes_with_lost_mappings_;    // A subset of those.
+  std::set<KernelInodeId> signaled_inodes_;              // The same, but not kept across a restart.
   std::map<InodeId, UnreportedLoss> unreported_losses_;  // At most one for each inode number.
   // These two have disjoint subsets of its keys. The first has the argument of start_sharing().
   std::map<InodeId, std::optional<Timestamp>> unshared_losses_;

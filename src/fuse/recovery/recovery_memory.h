@@ -53,7 +53,7 @@ enum class EntryKind : uint32_t {
   kLostLock,          // The file handle.
   kDeniedProcess,     // The process identifier, and its start time or 0. The inode is 0.
   kLostChange,        // 0, and the error code above the 32 bits of the handle limit.
-  kLostStores,        // 0.
+  kLostStores,        // 0, and 1 if they were stores to a mapping.
   kNotifiedHandle,    // The serial number of the handle.
   kUnreportedLoss,    // The inode number, and the generation above the 32 bits of the error. The
                       // inode is 0.
