@@ -188,6 +188,25 @@ TEST_F(PermissionRaceTest, PushedOwnerDoesNotWaitForATruncateOrFallocateButFollo
   }
 }
 
+TEST_F(PermissionRaceTest, OwnersThatArePushedDuringATruncateShareOneRefresh) {
+  constexpr uint64_t kUpdateCount = 40;
+  create_remotely("file", "data");
+  const FileDescriptor file = open_file("file");
+  auto result = start_blocked_call("set_attributes", [&] { return ::ftruncate(file.get(), 9); });
+  const uint64_t refresh_count = get_probe_count("fuse.permissions_refetched");
+  for (uint64_t version = 1; version <= kUpdateCount; ++version) {
+    await_on_loop([&] {
+      change_file(0666, version == kUpdateCount ? kUser : kOtherUser + version, 0);
+      return session_->update_permissions(filesystem_.get_file("file").attributes, version);
+    });
+  }
+  EXPECT_LT(get_probe_count("fuse.permissions_refetched") - refresh_count, kUpdateCount / 2);
+  unblock_calls();
+  result.wait();
+  EXPECT_TRUE(
+      wait_until([&] { return call_as_user([&] { return ::fchmod(file.get(), 0666); }) == 0; }));
+}
+
 TEST_F(PermissionRaceTest, PreviousOwnerCannotSetAnAttributeOfAStickyDirectory) {
   const InodeId id = create_remotely("directory", "", S_IFDIR | S_ISVTX | 0777, kUser);
   const FileDescriptor directory = open_file("directory", O_RDONLY);

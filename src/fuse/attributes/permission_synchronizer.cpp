@@ -16,6 +16,7 @@ constexpr int kDiscardCountBeforeForcing = 2;
 constexpr int kMaxDiscardCount = 5000;
 constexpr Duration kRetryDelay = 500us;
 constexpr Duration kPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 100ms;
 // Other locks of the kernel cause the same sleep as that of the inode, but only briefly.
 constexpr Duration kLockPassTimeout = 3ms;
 // A path walk can wait for a lock that the caller holds.
@@ -197,7 +198,7 @@ Task<> PermissionSynchronizer::accept_update(Attributes attributes, uint64_t ver
   });
   if (!co_await try_store_update(inode) && table.find_inode(attributes.id) == inode) {
     count_probe("fuse.permission_update_deferred");
-    refreshes_.spawn(run_refresh(inode));
+    request_refresh(inode);
   }
 }
 
@@ -218,8 +219,7 @@ Task<bool> PermissionSynchronizer::try_store_update(KernelInodeId inode) {
 // the kernel stores no attributes during that. So the wait has a timeout.
 Task<> PermissionSynchronizer::refresh_open_file(KernelInodeId inode) {
   constexpr Duration kTimeout = 1s;
-  const auto finished = std::make_shared<WaitQueue>();
-  refreshes_.spawn(run_refresh(inode, finished));
+  const std::shared_ptr<WaitQueue> finished = request_refresh(inode);
   co_await finished->wait_until(dependencies_.loop.get_time() + kTimeout);
 }
 
@@ -266,6 +266,7 @@ void PermissionSynchronizer::detach_filesystem() {
   sweep_.cancel_all();
   is_reading_ = false;
   refreshes_.cancel_all();
+  next_refreshes_.clear();
 }
 
 bool PermissionSynchronizer::has_request(
@@ -286,16 +287,22 @@ Task<StoreOutcome> PermissionSynchronizer::run_job(WorkerJobKey key, bool may_wa
     co_await metadata_cache.wait_for_replies(key.inode, FUSE_SETATTR);
   }
   const std::shared_ptr<WorkerJob> job = worker.start_job(key, {.may_walk_path = may_walk_path});
-  const TimePoint deadline = is_pushed ? loop.get_time() + kUpdateTimeout : TimePoint::max();
-  for (Duration blocked_duration{0}; !co_await job->wait_until(loop.get_time() + kPollInterval);) {
+  const TimePoint start_time = loop.get_time();
+  const TimePoint deadline = is_pushed ? start_time + kUpdateTimeout : TimePoint::max();
+  for (Duration blocked_duration{0}, interval = kPollInterval;
+       !co_await job->wait_until(loop.get_time() + interval);) {
     const bool is_blocked = worker.is_waiting_for_lock(key) || (is_forced && !job->is_started()) ||
                             (is_pushed && has_request([&](const Request& request) {
                                return request.worker_job == key;
                              }));
-    blocked_duration = is_blocked ? blocked_duration + kPollInterval : 0s;
+    blocked_duration =
+        is_blocked ? blocked_duration + (blocked_duration > 0s ? interval : kPollInterval) : 0s;
     if (blocked_duration >= max_blocked_duration || loop.get_time() >= deadline) {
       co_return StoreOutcome::kBlocked;
     }
+    // Each poll reads /proc, so a fixed rate would keep overloaded CPUs overloaded.
+    interval = std::clamp<Duration>((loop.get_time() - start_time) / 4, kPollInterval,
+                                    is_blocked ? max_blocked_duration / 3 : kMaxPollInterval);
   }
   const WorkerResult& result = job->get_result();
   const KernelAttributes& cached = result.cached;
@@ -313,13 +320,28 @@ Task<StoreOutcome> PermissionSynchronizer::run_job(WorkerJobKey key, bool may_wa
   co_return result.error_code == 0 ? StoreOutcome::kStored : StoreOutcome::kUnreachable;
 }
 
-Task<> PermissionSynchronizer::run_refresh(KernelInodeId inode,
-                                           std::shared_ptr<WaitQueue> finished) {
-  co_await store_permissions(inode);
-  co_await try_pass_lock(inode);
-  if (finished) {
+std::shared_ptr<WaitQueue> PermissionSynchronizer::request_refresh(KernelInodeId inode) {
+  const auto [entry, is_new] = next_refreshes_.try_emplace(inode);
+  if (!entry->second) {
+    entry->second = std::make_shared<WaitQueue>();
+  }
+  if (is_new) {
+    refreshes_.spawn(run_requested_refreshes(inode));
+  }
+  return entry->second;
+}
+
+Task<> PermissionSynchronizer::run_requested_refreshes(KernelInodeId inode) {
+  while (const std::shared_ptr<WaitQueue> finished = std::move(next_refreshes_.at(inode))) {
+    co_await run_refresh(inode);
     finished->notify_all();
   }
+  next_refreshes_.erase(inode);
+}
+
+Task<> PermissionSynchronizer::run_refresh(KernelInodeId inode) {
+  co_await store_permissions(inode);
+  co_await try_pass_lock(inode);
 }
 
 Task<> PermissionSynchronizer::run_sweeps(Filesystem& filesystem) {

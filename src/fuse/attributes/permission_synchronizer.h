@@ -75,7 +75,10 @@ class PermissionSynchronizer {
   Task<bool> try_store_update(KernelInodeId inode);
   // Gives up when the job has been blocked for `max_blocked_duration`.
   Task<StoreOutcome> run_job(WorkerJobKey key, bool may_walk_path, Duration max_blocked_duration);
-  Task<> run_refresh(KernelInodeId inode, std::shared_ptr<WaitQueue> finished = nullptr);
+  // Returns the queue that is notified after the next refresh of `inode` that starts.
+  std::shared_ptr<WaitQueue> request_refresh(KernelInodeId inode);
+  Task<> run_requested_refreshes(KernelInodeId inode);
+  Task<> run_refresh(KernelInodeId inode);
   Task<> run_sweeps(Filesystem& filesystem);
   Task<> run_sweep(Filesystem& filesystem);
 
@@ -85,6 +88,8 @@ class PermissionSynchronizer {
   bool needs_sweep_ = false;  // In addition to a running one.
   // Of the running calls of accept_update().
   std::map<KernelInodeId, const Attributes*> pushed_attributes_;
+  // An entry for each task of `refreshes_`. It is null if no further refresh has been requested.
+  std::map<KernelInodeId, std::shared_ptr<WaitQueue>> next_refreshes_;
   TaskScope refreshes_{dependencies_.loop};
   TaskScope sweep_{dependencies_.loop};
 };
