@@ -60,13 +60,14 @@ class LogClient : public HistoryClient {
     }
   }
 
-  // `read_records` returns up to kReadSize bytes from an offset.
-  Result<> follow_log(uint64_t object, std::vector<HistoryEvent>* entries,
-                      const std::function<Result<ByteSpan>(uint64_t)>& read_records) {
+  Result<> follow_log(uint64_t object, std::vector<HistoryEvent>* entries) {
+    BenchFile& file = *TRY(get_file(object, kOpenFlags));
     for (bool has_more = true; has_more;) {
-      const uint64_t offset = cursors_[object].record_count * kRecordSize;
       TRY(record_call(
-          {.action = HistoryAction::kRead, .object = object}, [&] { return read_records(offset); },
+          {.action = HistoryAction::kRead, .object = object},
+          [&] {
+            return file.read_at(get_read_offset(object), get_context().buffer.first(kReadSize));
+          },
           [&](HistoryEvent& event, const Result<ByteSpan>& data) {
             consume_records(event, *data, entries);
             has_more = event.action == HistoryAction::kOtherIo;
@@ -75,19 +76,7 @@ class LogClient : public HistoryClient {
     return {};
   }
 
-  Result<> follow_log(uint64_t object, std::vector<HistoryEvent>* entries) {
-    BenchFile& file = *TRY(get_file(object, kOpenFlags));
-    return follow_log(object, entries, [&](uint64_t offset) {
-      return file.read_at(offset, get_context().buffer.first(kReadSize));
-    });
-  }
-
- private:
-  // The part of a log that this client has read.
-  struct Cursor {
-    uint64_t record_count = 0;
-    uint64_t digest = 0;
-  };
+  uint64_t get_read_offset(uint64_t object) { return cursors_[object].record_count * kRecordSize; }
 
   // Advances the cursor over `data` and completes `event`, the read that returned it. A full buffer
   // says nothing about the end of the log, so that read is not checked further.
@@ -115,6 +104,13 @@ class LogClient : public HistoryClient {
                 .value = cursor.digest,
                 .argument = cursor.record_count});
   }
+
+ private:
+  // The part of a log that this client has read.
+  struct Cursor {
+    uint64_t record_count = 0;
+    uint64_t digest = 0;
+  };
 
   std::map<uint64_t, Cursor> cursors_;
 };
@@ -189,12 +185,7 @@ class GrowthClient : public LogClient {
     if (method == 0) {
       return seek_end(file, object);
     }
-    BenchFile* const copy =
-        method == 1 ? nullptr
-                    : TRY(get_file(kTurnObject + 1 + get_context().node, O_RDWR | O_CREAT));
-    return follow_log(object, /*entries=*/nullptr, [&](uint64_t offset) {
-      return copy == nullptr ? send_records(file, offset) : copy_records(file, offset, *copy);
-    });
+    return method == 1 ? send_records(file, object) : copy_records(file, object);
   }
 
  protected:
@@ -253,34 +244,66 @@ class GrowthClient : public LogClient {
     return {};
   }
 
-  // Repeats `transfer` until it reaches the end of `file`, and returns the whole records that it
-  // has written to the start of `output`. Such a transfer is not atomic against an append.
+  // Repeats `transfer` into the start of `output` until it reaches the end of the log or has moved
+  // kReadSize bytes, and checks the whole records. Such a transfer is not atomic against an append,
+  // and a busy log can grow during each. So each call is an event, and the last one is the read.
+  // Returns false at the end of the log.
   template <typename Transfer>
-  Result<ByteSpan> transfer_records(BenchFile& file, uint64_t offset, BenchFile& output,
-                                    Transfer transfer) {
+  Result<bool> transfer_records(BenchFile& file, uint64_t object, BenchFile& output,
+                                Transfer transfer) {
+    const HistoryEvent other_call{.action = HistoryAction::kOtherIo, .object = object};
+    const uint64_t offset = get_read_offset(object);
     auto input_offset = static_cast<off_t>(offset);
     const auto end_offset = static_cast<off_t>(offset + kReadSize);
-    TRY(file.invoke_call("transfer", [&](int input) {
-      ssize_t size = ::lseek(output.get_descriptor(), 0, SEEK_SET) == 0 ? 1 : -1;
-      while (size > 0 && input_offset < end_offset) {
-        size = transfer(input, &input_offset, end_offset - input_offset);
-      }
-      return size;
+    TRY(record_call(other_call, [&] {
+      return output.invoke_call("lseek",
+                                [](int descriptor) { return ::lseek(descriptor, 0, SEEK_SET); });
     }));
+    HistoryEvent event;
+    while (true) {
+      const off_t start_offset = input_offset;
+      event = TRY(measure_call({.action = HistoryAction::kRead, .object = object}, [&] {
+        return file.invoke_call("transfer", [&](int input) {
+          return transfer(input, &input_offset, end_offset - input_offset);
+        });
+      }));
+      if (input_offset == start_offset || input_offset == end_offset) {
+        break;
+      }
+      event.action = HistoryAction::kOtherIo;
+      get_context().recorder.add_event(event);
+    }
     const size_t size = (input_offset - offset) / kRecordSize * kRecordSize;
-    return output.read_at(0, get_context().buffer.first(size));
+    const Result<ByteSpan> data = record_call(
+        other_call, [&] { return output.read_at(0, get_context().buffer.first(size)); });
+    if (data) {
+      consume_records(event, *data, /*entries=*/nullptr);
+    } else {
+      event.action = HistoryAction::kOtherIo;
+    }
+    get_context().recorder.add_event(event);
+    TRY(data);
+    return event.action == HistoryAction::kOtherIo;
   }
 
-  Result<ByteSpan> send_records(BenchFile& file, uint64_t offset) {
+  Result<> follow_by_transfer(BenchFile& file, uint64_t object, BenchFile& output, auto transfer) {
+    for (bool has_more = true; has_more;) {
+      has_more = TRY(transfer_records(file, object, output, transfer));
+    }
+    return {};
+  }
+
+  Result<> send_records(BenchFile& file, uint64_t object) {
     BenchFile output(get_context().mount, "memfd",
                      FileDescriptor(::memfd_create("history", MFD_CLOEXEC)));
-    return transfer_records(file, offset, output, [&](int input, off_t* position, size_t size) {
+    return follow_by_transfer(file, object, output, [&](int input, off_t* position, size_t size) {
       return ::sendfile(output.get_descriptor(), input, position, size);
     });
   }
 
-  Result<ByteSpan> copy_records(BenchFile& file, uint64_t offset, BenchFile& output) {
-    return transfer_records(file, offset, output, [&](int input, off_t* position, size_t size) {
+  Result<> copy_records(BenchFile& file, uint64_t object) {
+    BenchFile& output = *TRY(get_file(kTurnObject + 1 + get_context().node, O_RDWR | O_CREAT));
+    return follow_by_transfer(file, object, output, [&](int input, off_t* position, size_t size) {
       return ::copy_file_range(input, position, output.get_descriptor(), nullptr, size, 0);
     });
   }
