@@ -9,12 +9,12 @@
 **Fix:** After an overflow, each process that has started since the oldest queued event has an unknown origin. The start time decides, because the identifiers
 wrap around within such a gap. Whenever a holder is denied, so is each such process whose parent is an ancestor of a denied one.
 
-A daemon that gets no events at all, as in a PID namespace that it shares with its jobs, still misses orphans. The same rule was not extended to it: every later job
-of the holder's dispatcher would be denied, and through those every further one.
+The same rule was not extended to a daemon that gets no events at all: every later job of the holder's dispatcher would be denied, and through those every further one.
+That needed [another source](lost_lock_orphan_in_pid_namespace.md).
 
 **Cost:** One listing of `/proc` per overflow. An unrelated job that started during the gap is denied too if it has such a parent.
 
-**Test:** `regressions/locks/lost_lock_unreported_orphans.py`. `known_issues/names/lost_lock_orphan_in_pid_namespace.py` shows the rest.
+**Test:** `regressions/locks/lost_lock_unreported_orphans.py`.
 
 ## A race in the first fix
 

@@ -120,8 +120,12 @@ Result<ForkMonitor> ForkMonitor::create(FileDescriptor socket) {
 
 // A full socket keeps its oldest events, so the dropped ones are later than the first that is read.
 std::optional<Duration> ForkMonitor::read_forks(
-    const std::function<void(pid_t, pid_t)>& handle_fork) const {
+    const std::function<void(pid_t, pid_t)>& handle_fork) {
   constexpr Duration kStartTimeError = 1s;  // It is rounded down, and precedes the event.
+  if (perf_reader_) {
+    const std::optional<Duration> drop_time = perf_reader_->read_forks(handle_fork);
+    return drop_time ? std::optional(*drop_time - kStartTimeError) : std::nullopt;
+  }
   std::optional<Duration> first_event_time;
   for (bool has_dropped_events = false;;) {
     std::array<std::byte, kPayloadOffset + sizeof(proc_event)> message{};

@@ -1,4 +1,5 @@
-// Reports each new process of the machine, from the kernel's process event connector.
+// Reports each new process of the machine, from the kernel's process event connector or perf
+// events.
 #pragma once
 
 #include <sys/types.h>
@@ -9,6 +10,7 @@
 #include "base/file_descriptor.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "fuse/caller/perf_fork_reader.h"
 
 namespace rollfs {
 
@@ -26,16 +28,19 @@ class ForkMonitor {
  public:
   // Subscribes `socket`, until its last close. Before Linux 6.6, that needs CAP_NET_ADMIN.
   static Result<ForkMonitor> create(FileDescriptor socket);
+  // For a daemon that cannot use the connector. No other daemon gets the events of `reader`.
+  explicit ForkMonitor(PerfForkReader reader) : perf_reader_(std::move(reader)) {}
 
   // Removes each event only after `handle_fork` has returned, so that a crash loses none. If the
   // kernel has dropped events, returns a lower bound of read_start_time() for their processes.
   std::optional<Duration> read_forks(
-      const std::function<void(pid_t child_id, pid_t parent_id)>& handle_fork) const;
+      const std::function<void(pid_t child_id, pid_t parent_id)>& handle_fork);
 
  private:
   explicit ForkMonitor(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   FileDescriptor socket_;
+  std::optional<PerfForkReader> perf_reader_;  // Replaces `socket_`.
 };
 
 }  // namespace rollfs

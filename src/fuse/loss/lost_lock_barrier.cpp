@@ -273,7 +273,8 @@ Task<> LostLockBarrier::scan_process(pid_t process_id) {
   std::set<RecordNumber> faulted_files = faulted_files_;
   if (unscanned_processes_.empty()) {
     lock_files_.clear();
-    if (const auto files = std::exchange(ended_lock_files_, {}); denied_processes_.empty()) {
+    if (const auto files = std::exchange(ended_lock_files_, {});
+        denied_processes_.empty() && sees_all_processes()) {
       markers_.remove_markers(files);
     }
     faulted_files_.clear();
@@ -356,9 +357,15 @@ void LostLockBarrier::start_monitoring() {
   }
   monitors_.spawn(monitor_exits());
   if (const Result<> result = subscribe_to_forks(); !result) {
-    log_warning("cannot find the orphans of processes that lose a file lock: {}",
-                result.error().to_string());
-    return;
+    Result<PerfForkReader> reader = PerfForkReader::create();
+    if (!reader) {
+      log_warning("cannot find the orphans of processes that lose a file lock: {}; {}",
+                  result.error().to_string(), reader.error().to_string());
+      return;
+    }
+    supervisor_id_ = 0;
+    forks_.emplace(std::move(*reader));
+    record_missed_forks();
   }
   monitors_.spawn(monitor_forks());
   if (lineage_.get_process_count() == 0) {
@@ -438,6 +445,13 @@ void LostLockBarrier::record_unknown_origins(const std::function<bool(pid_t)>& h
   }
   deny_descendants();
   deny_possible_orphans();
+}
+
+// The events that the previous daemon had not read are lost.
+void LostLockBarrier::record_missed_forks() {
+  if (const std::vector<pid_t> known_ids = lineage_.list_processes(); !known_ids.empty()) {
+    record_unknown_origins([&](pid_t id) { return !std::ranges::binary_search(known_ids, id); });
+  }
 }
 
 void LostLockBarrier::apply_fork(pid_t child_id, pid_t parent_id) {
@@ -535,10 +549,9 @@ void LostLockBarrier::recover_state() {
     unscanned_processes_.insert(static_cast<pid_t>(entry.key));
   }
   const Result<FileDescriptor> socket = duplicate_fork_socket(supervisor_id_);
-  // The crashed daemon had a socket of its own, whose events are lost.
-  if (socket && !is_fork_socket_subscribed(socket->get()) && lineage_.get_process_count() > 0) {
-    const std::vector<pid_t> known_ids = lineage_.list_processes();
-    record_unknown_origins([&](pid_t id) { return !std::ranges::binary_search(known_ids, id); });
+  // The crashed daemon had a socket of its own.
+  if (socket && !is_fork_socket_subscribed(socket->get())) {
+    record_missed_forks();
   }
   resume_classification();
 }

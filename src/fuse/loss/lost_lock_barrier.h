@@ -18,7 +18,8 @@ namespace rollfs {
 // has the file open or mapped at the loss is *denied* until it exits, and so are its descendants.
 // The barrier follows all forks from the first lock on, to know the orphans among those.
 //
-// The locks of an earlier mount at the same path, which has ended, count as lost too.
+// The locks of an earlier mount of the volume or at the same path, which has ended, count as lost
+// too.
 //
 // At the loss, all processes become *unscanned*. None opens a file before its scan, so every
 // description that a scan finds is from before the loss. A request waits only for the scans of its
@@ -88,6 +89,7 @@ class LostLockBarrier {
   void apply_fork(pid_t child_id, pid_t parent_id);
   // For the processes that `has_missed_fork` selects.
   void record_unknown_origins(const std::function<bool(pid_t)>& has_missed_fork);
+  void record_missed_forks();
 
   dev_t device_number_;
   pid_t supervisor_id_;  // 0 once `forks_` has the socket of the supervisor, or cannot get it.
