@@ -6,9 +6,16 @@
 
 **Cause:** A trace shows that overlayfs looks the new name up again, without any failed revalidation. Without root it stores no origin (`ovl_decode_real_fh` needs
 `CAP_DAC_READ_SEARCH`), so it makes a second inode with its own copy of the mode. With an upper directory on tmpfs or ext4, both names kept one inode.
-The reason for that difference was not found; the filesystem of the lower layer does not matter.
+The reason for that difference was not found; the filesystem of the lower layer does not matter. The `d_drop` in `ovl_instantiate` forces the lookup on
+any filesystem, and on tmpfs both names still had one inode after a remount had pruned the dentries. The test machine refused function tracing.
 
-**Fix:** None. The daemon sees only the mounter's credentials, for which each access is permitted. Refusing the LINK of a file with an empty `user.overlay.origin`
-would close the hole, but also fail each package upgrade in such a container, and `cp -al` of its layer.
+**Fix:** The daemon repeats the checks of `open`, `truncate`, `chmod` and `chown` with the credentials of the calling thread, for a file that has several links and an empty
+`user.overlay.origin`. An earlier analysis had missed that `/proc` shows them. Refusing the LINK instead would fail each package upgrade in such a container.
 
-**Test:** `known_issues/names/rootless_overlay_link_ignores_chmod.py`.
+**Still open:** The two names have different inode numbers and locks. The overlay answers `access` from its old mode, can refuse a permitted caller, and alone checks changes
+of times and extended attributes, and all calls of an uninspectable thread. A truncation is not checked while the node has the file open for writing, since `ovl_setattr` hides
+its descriptor. After a live upgrade or a crash, changes are checked only from the next `open` on.
+
+**Cost:** By count: a read of the extended attributes for each `link`, and for each `open` that was already checked again. Up to five reads of `/proc` for each use of such a file.
+
+**Test:** `regressions/permissions/rootless_overlay_link_ignores_chmod.py`. `known_issues/names/rootless_overlay_link_has_other_inode.py` shows the second inode.

@@ -38,9 +38,10 @@ struct MetadataState {
   // The hash of the last name that a reply gave it, if that was its only link. Else 0.
   uint32_t only_name_hash = 0;
   LinkRemoval link_removal;
-  uint64_t pushed_version = 0;     // The last one of KernelCache::update_permissions().
-  uint8_t failed_move_count = 0;   // Consecutive ones. See DirectoryMover.
-  bool has_outdated_name = false;  // The dentry of this directory has not followed a rename.
+  uint64_t pushed_version = 0;       // The last one of KernelCache::update_permissions().
+  uint8_t failed_move_count = 0;     // Consecutive ones. See DirectoryMover.
+  bool has_outdated_name = false;    // The dentry of this directory has not followed a rename.
+  bool has_overlay_aliases = false;  // See overlay_aliases.h. An OPEN finds an inherited one.
   std::shared_ptr<DirectoryState> directory;  // See get_directory_state().
 };
 

@@ -3,6 +3,7 @@
 
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
+#include "fuse/operations/overlay_aliases.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -45,6 +46,9 @@ Task<Result<Reply>> Operations::link(Request& request) {
       co_await call_on_worker(workers_,
                               std::bind_front(is_linking_by_name, thread_id, source->name))) {
     entry = co_await link_replacement(request, *source, target.text);
+  }
+  if (entry && (co_await may_have_overlay_aliases(filesystem_, id)).value_or(false)) {
+    table_.get_inode(inode).metadata.has_overlay_aliases = true;
   }
   co_return add_entry(request, target.text, CO_TRY(std::move(entry)));
 }

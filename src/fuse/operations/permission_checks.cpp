@@ -8,7 +8,9 @@
 
 #include "base/probe.h"
 #include "fuse/operations/operations.h"
+#include "fuse/operations/overlay_aliases.h"
 #include "fuse/operations/owner_checks.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -19,14 +21,20 @@ bool is_touch(const fuse_setattr_in& input) {
          (input.valid & FATTR_SIZE) == 0;
 }
 
+bool needs_write_access(const fuse_setattr_in& input) {
+  return is_touch(input) || (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE;
+}
+
 }  // namespace
 
 bool Operations::needs_permission_check(const Request& request) const {
+  if (table_.get_inode(request.header.nodeid).metadata.has_overlay_aliases) {
+    return true;
+  }
   if (request.header.opcode != FUSE_SETATTR) {
     return !get_tracker(request.header.nodeid).has_original_permissions() || may_ignore_acls();
   }
-  const auto input = request.get_argument<fuse_setattr_in>();
-  return is_touch(input) || (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE;
+  return needs_write_access(request.get_argument<fuse_setattr_in>());
 }
 
 // Each permission check of the directory needs this reply. The ACL can be set between the reads.
@@ -46,6 +54,15 @@ Task<Result<Reply>> Operations::read_attributes_without_acl(Request& request) {
 // Another node can change the permissions while the request waits for the lock of the inode.
 Result<> Operations::check_attribute_access(const Request& request, const AttributeTracker& earlier,
                                             const AccessRules& rules) const {
+  const auto input = request.get_argument<fuse_setattr_in>();
+  if (const KernelInode& file = table_.get_inode(request.header.nodeid);
+      file.metadata.has_overlay_aliases) {
+    TRY(check_alias_change(request.header, rules, input,
+                           open_files_.get_open_counts(file.id).writable > 0));
+  }
+  if (!needs_write_access(input)) {
+    return {};
+  }
   if (request.is_truncation()) {
     const Permissions& checked = earlier.get_permissions();
     if (checked == rules.permissions && earlier.has_original_permissions() &&
@@ -68,8 +85,18 @@ Task<Result<>> Operations::check_open(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const InodeId id = CO_TRY(resolve_inode(inode));
   const bool had_stored_permissions = get_tracker(inode).has_stored_permissions();
+  bool& has_aliases = table_.get_inode(inode).metadata.has_overlay_aliases;
+  if (!has_aliases && (co_await may_have_overlay_aliases(filesystem_, id)).value_or(false)) {
+    has_aliases = true;
+  }
   // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
+  // The file can have become part of a lower layer.
+  if (const uint32_t mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
+      has_aliases && !request.worker_job && !check_alias_access(request.header, rules, mask) &&
+      !co_await call_on_worker(workers_, std::bind_front(is_copying_up, request.header.pid))) {
+    co_return make_error(EACCES);
+  }
   co_return check_access(request, had_stored_permissions, rules);
 }
 

@@ -1,0 +1,44 @@
+#include "fuse/operations/overlay_aliases.h"
+
+#include <linux/capability.h>
+#include <unistd.h>
+
+#include "fuse/caller/caller_permissions.h"
+
+namespace rollfs {
+
+Task<Result<bool>> may_have_overlay_aliases(Filesystem& filesystem, InodeId id) {
+  const Xattrs xattrs = CO_TRY(co_await filesystem.read_xattrs(id));
+  const auto origin = xattrs.find("user.overlay.origin");
+  if (origin == xattrs.end() || !origin->second.empty()) {
+    co_return false;
+  }
+  co_return CO_TRY(co_await filesystem.get_attributes(id)).link_count > 1;
+}
+
+Result<> check_alias_access(const fuse_in_header& header, const AccessRules& rules,
+                            uint32_t access_mask) {
+  const std::optional<fuse_in_header> thread = apply_thread_credentials(header);
+  return thread && CallerPermissions(*thread).may_access(rules, access_mask) == false
+             ? make_error(EACCES)
+             : Result<>();
+}
+
+Result<> check_alias_change(const fuse_in_header& header, const AccessRules& rules,
+                            const fuse_setattr_in& input, bool is_open_for_writing) {
+  if ((input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE && !is_open_for_writing) {
+    return check_alias_access(header, rules, W_OK);
+  }
+  const bool changes_owners = (input.valid & (FATTR_UID | FATTR_GID)) != 0;
+  const std::optional<fuse_in_header> thread = apply_thread_credentials(header);
+  if (!thread || (!changes_owners && (input.valid & FATTR_MODE) == 0)) {
+    return {};
+  }
+  CallerPermissions caller(*thread);
+  return caller.may_act_as_owner(rules.permissions) == false &&
+                 (!changes_owners || caller.has_capability(CAP_CHOWN, rules.permissions) == false)
+             ? make_error(EPERM)
+             : Result<>();
+}
+
+}  // namespace rollfs
