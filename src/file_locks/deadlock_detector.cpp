@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
 
@@ -12,6 +13,14 @@ namespace {
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kMaxProbeInterval = 4s;
 constexpr size_t kMaxForwardedRoundCount = 1024;
+
+void extend_path(std::vector<WaitId>& path, WaitId id) {
+  if (path.size() == DeadlockProbe::kMaxPathLength) {
+    path[1].start_time = mix_bits(mix_bits(path[1].start_time) + path[2].slot) ^ path[2].start_time;
+    path.erase(path.begin() + 2);
+  }
+  path.push_back(id);
+}
 
 }  // namespace
 
@@ -67,10 +76,10 @@ void DeadlockDetector::receive_probe(uint64_t table_number, const DeadlockProbe&
       }
       if (id == first) {
         record_cycle(wait, probe);
-      } else if (id < first && probe.path.size() < DeadlockProbe::kMaxPathLength &&
-                 std::exchange(wait.forwarded_rounds[first], probe.round) != probe.round) {
+      } else if (id < first && wait.forwarded_rounds[first] < probe.round) {
+        wait.forwarded_rounds[first] = probe.round;
         DeadlockProbe next = probe;
-        next.path.push_back(id);
+        extend_path(next.path, id);
         forward_probe(wait, std::move(next));
       }
     }

@@ -43,7 +43,8 @@ struct WaitId {
 // Each wait of `path` is for a lock of the process of the next one. The last is for `awaited_lock`,
 // which conflicts with a lock of the receiver.
 struct DeadlockProbe {
-  static constexpr size_t kMaxPathLength = 10;  // As in Linux.
+  // Of a longer path, the second element is a hash of all waits that do not fit.
+  static constexpr size_t kMaxPathLength = 10;
 
   FileLock awaited_lock;
   uint32_t round = 0;  // Counts the probes of the first wait.

@@ -42,11 +42,12 @@ class FileLockManagerTest : public testing::Test {
     return &result;
   }
 
-  // Process 1 of the node requests the byte at `offset`. Does not advance the clock.
-  PendingResult start_waiting_for_byte(size_t index, uint64_t offset, bool is_process_lock = true) {
+  // Process `owner` of the node requests the byte at `offset`. Does not advance the clock.
+  PendingResult start_waiting_for_byte(size_t index, uint64_t offset, bool is_process_lock = true,
+                                       uint64_t owner = 1) {
     std::optional<Result<>>& result = results_.emplace_back();
     get_node(index).get_mount().spawn_file_lock_task(store_result(
-        get_manager(index).wait_for_lock(kFcntlTarget, {{offset, offset}, kExclusive, 1},
+        get_manager(index).wait_for_lock(kFcntlTarget, {{offset, offset}, kExclusive, owner},
                                          [=]() -> Task<bool> { return is_process_lock; }),
         result, completed_));
     return &result;
@@ -116,6 +117,24 @@ TEST_F(FileLockManagerTest, AllButOneOfSimultaneousUpgradesFail) {
   cluster_->advance_clock(20s);
   EXPECT_EQ(count_deadlocks(), 2);
   EXPECT_TRUE(std::ranges::all_of(results_, [](const auto& result) { return result.has_value(); }));
+}
+
+TEST_F(FileLockManagerTest, OnlyTheWaitThatClosesALongCycleFails) {
+  constexpr uint64_t kWaitCount = 40;
+  start_cluster();
+  const auto get_node_index = [](uint64_t owner) { return owner / 2 % 3; };
+  for (uint64_t owner = 0; owner < kWaitCount; ++owner) {
+    ASSERT_EQ(try_lock(get_node_index(owner), {{owner, owner}, kExclusive, owner}), 0);
+  }
+  for (uint64_t owner = 0; owner < kWaitCount; ++owner) {
+    ASSERT_EQ(count_deadlocks(), 0);
+    start_waiting_for_byte(get_node_index(owner), (owner + 1) % kWaitCount,
+                           /*is_process_lock=*/true, owner);
+    cluster_->advance_clock(1s);
+  }
+  cluster_->advance_clock(20s);
+  EXPECT_EQ(count_deadlocks(), 1);
+  EXPECT_TRUE(results_.back().has_value());
 }
 
 TEST_F(FileLockManagerTest, CycleWithADescriptionOrAnotherProcessIsNoDeadlock) {

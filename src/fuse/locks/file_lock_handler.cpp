@@ -396,11 +396,18 @@ void FileLockHandler::finish_call(LockCall& call) {
 
 // As in Linux, OFD locks are exempt, because another thread of their owner may release them.
 Task<bool> FileLockHandler::can_deadlock(const LockCall& call) {
-  const bool has_lock = std::ranges::any_of(owners_, [&](const auto& entry) {
-    return entry.first.owner == call.input.owner && holds_lock(entry.first);
-  });
-  if (!has_lock) {
-    return false;
+  bool has_lock = false;
+  bool has_other_description = false;
+  for (const auto& [key, file_handle] : owners_) {
+    if (key.kind == FileLockKind::kFcntl && key.owner == call.input.owner && holds_lock(key)) {
+      has_lock = true;
+      has_other_description |= key.inode != call.header.nodeid || file_handle != call.input.fh;
+    }
+  }
+  // The owner of an OFD lock is one description.
+  if (!has_lock ||
+      (has_other_description && !can_list_descriptors(static_cast<pid_t>(call.header.pid)))) {
+    return has_lock;
   }
   return is_setting_process_lock(loop_, static_cast<pid_t>(call.header.pid));
 }
