@@ -1,5 +1,7 @@
 #include "fuse/names/inode_table.h"
 
+#include <sys/mman.h>
+
 #include "fuse/recovery/shared_state.h"
 #include "support/result_matchers.h"
 
@@ -25,6 +27,41 @@ TEST(InodeTableTest, CountsLookupsAndReusesIdentifiers) {
   EXPECT_EQ(table.get_non_directory_count(), 0);
   EXPECT_EQ(table.add_lookup(kSecondId, false).value(), first);
   EXPECT_EQ(table.remove_name({FUSE_ROOT_ID, "name"}), 0);
+}
+
+// A file handle is an index and a generation, which all versions of a file share.
+TEST(InodeTableTest, NextDaemonGivesNoIndexToAnotherVersion) {
+  constexpr RecordNumber kFileCount = 2048;
+  const auto cycle_inodes = [&](InodeTable& table, bool is_snapshot) {
+    std::set<KernelInodeId> indexes;
+    for (RecordNumber number = 100; number < 100 + kFileCount; ++number) {
+      const InodeId id{number, 1};
+      indexes.insert(table.add_lookup(is_snapshot ? make_snapshot_id(1, id) : id, false).value());
+    }
+    for (const KernelInodeId index : indexes) {
+      table.publish_inode(index);
+      table.erase_inode(index);
+    }
+    return indexes;
+  };
+  for (const bool was_snapshot : {false, true}) {
+    const FileDescriptor file(::memfd_create("recovery", MFD_CLOEXEC));
+    const RecoveryMemory::Pointer memory = RecoveryMemory::map_file(file.get()).value();
+    InodeTable table;
+    table.publish_state(*memory);
+    const std::set<KernelInodeId> old_indexes = cycle_inodes(table, was_snapshot);
+    SnapshotWriter writer(/*format=*/2);
+    table.save_state(writer);
+    SnapshotReader reader(/*format=*/2, writer.take_snapshot().value());
+    std::array<InodeTable, 2> successors;
+    successors[0].restore_state(reader);
+    ASSERT_OK(reader.check_complete());
+    successors[1].recover_state(*memory);
+    for (InodeTable& successor : successors) {
+      const std::set<KernelInodeId> indexes = cycle_inodes(successor, !was_snapshot);
+      EXPECT_EQ(std::ranges::find_first_of(indexes, old_indexes), indexes.end());
+    }
+  }
 }
 
 TEST(InodeTableTest, FreedInodeDoesNotAliasItsSuccessor) {

@@ -15,7 +15,7 @@ class InodeIndexPool {
  public:
   // Returns an index that suits `id`, if there is one.
   std::optional<KernelInodeId> take_index(InodeId id);
-  // For an index that no inode has had since the start of the daemon.
+  // For an index that no inode has had.
   void add_new_index(KernelInodeId index);
   void return_index(KernelInodeId index, bool was_snapshot_inode);
 

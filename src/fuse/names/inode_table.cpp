@@ -8,6 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr SnapshotSection kInodeSection{"fuse.inodes", SectionKind::kMandatory};
+constexpr SnapshotSection kSnapshotIndexSection{"fuse.snapshot_indexes"};
 
 }  // namespace
 
@@ -82,9 +83,8 @@ void InodeTable::erase_inode(KernelInodeId inode) {
   }
   non_directory_count_ -= get_inode(inode).is_directory ? 0 : 1;
   const bool was_snapshot_inode = is_snapshot_inode(get_inode(inode).id);
-  get_inode(inode) = {};
+  get_inode(inode) = {.was_snapshot_inode = was_snapshot_inode};
   if (const auto reservation = reserved_ids_.find(inode); reservation != reserved_ids_.end()) {
-    reservation->second.was_snapshot_inode = was_snapshot_inode;
     reservation->second.is_erased = true;
   } else {
     unused_ids_.return_index(inode, was_snapshot_inode);
@@ -101,7 +101,7 @@ void InodeTable::release_ids(std::span<const KernelInodeId> inodes) {
   for (const KernelInodeId inode : inodes) {
     if (IdReservation& reservation = reserved_ids_.at(inode); --reservation.count == 0) {
       if (reservation.is_erased) {
-        unused_ids_.return_index(inode, reservation.was_snapshot_inode);
+        unused_ids_.return_index(inode, get_inode(inode).was_snapshot_inode);
       }
       reserved_ids_.erase(inode);
     }
@@ -214,6 +214,7 @@ TimePoint InodeTable::find_share_expiry(NameView name) const {
 
 void InodeTable::save_state(SnapshotWriter& writer,
                             const std::function<bool(KernelInodeId)>& has_daemon_reference) const {
+  std::vector<KernelInodeId> snapshot_indexes;
   writer.write_section(kInodeSection, [&] {
     writer.write_count(inodes_.size() - FUSE_ROOT_ID);
     for (KernelInodeId inode = FUSE_ROOT_ID; inode < inodes_.size(); ++inode) {
@@ -221,6 +222,9 @@ void InodeTable::save_state(SnapshotWriter& writer,
       const bool omits_reference =
           state.lookup_count > 1 && has_daemon_reference && has_daemon_reference(inode);
       writer.write(state.lookup_count - (omits_reference ? 1 : 0));
+      if (state.was_snapshot_inode) {
+        snapshot_indexes.push_back(inode);
+      }
       if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
         continue;
       }
@@ -232,6 +236,9 @@ void InodeTable::save_state(SnapshotWriter& writer,
       }
     }
   });
+  if (!snapshot_indexes.empty()) {
+    writer.write_section(kSnapshotIndexSection, [&] { writer.write(snapshot_indexes); });
+  }
 }
 
 void InodeTable::restore_state(SnapshotReader& reader) {
@@ -248,6 +255,22 @@ void InodeTable::restore_state(SnapshotReader& reader) {
       restore_inode(reader);
     }
   });
+  reader.read_section(kSnapshotIndexSection, [&] {
+    for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
+      if (reader.require(inode < inodes_.size(), "the index of a snapshot's inode is unknown")) {
+        inodes_[inode].was_snapshot_inode = true;
+      }
+    }
+  });
+  return_unused_ids();
+}
+
+void InodeTable::return_unused_ids() {
+  for (KernelInodeId inode = FUSE_ROOT_ID + 1; inode < inodes_.size(); ++inode) {
+    if (inodes_[inode].lookup_count == 0) {
+      unused_ids_.return_index(inode, inodes_[inode].was_snapshot_inode);
+    }
+  }
 }
 
 void InodeTable::restore_inode(SnapshotReader& reader) {
@@ -255,7 +278,6 @@ void InodeTable::restore_inode(SnapshotReader& reader) {
   KernelInode& state = inodes_.emplace_back();
   reader.read_into(state.lookup_count);
   if (state.lookup_count == 0 && inode != FUSE_ROOT_ID) {
-    unused_ids_.add_new_index(inode);
     return;
   }
   bool is_freed = false;
@@ -293,6 +315,7 @@ void InodeTable::publish_state(RecoveryMemory& memory) {
     publish_inode(inode);
     RecordedInode& recorded = record_.get_inode(inode);
     recorded.loss_count = state.loss_count;
+    recorded.was_snapshot_inode = state.was_snapshot_inode;
     recorded.is_freed = state.lookup_count > 0 && find_inode(state.id) != inode;
   }
   for (const std::unique_ptr<NameEntry>& entry : inodes_by_name_) {
@@ -305,9 +328,8 @@ std::map<RecoveryRecord::NameSlot, Name> InodeTable::recover_state(RecoveryMemor
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < memory.inode_limit; ++inode) {
     RecordedInode& recorded = memory.inodes.at(inode);
     if (recorded.lookup_count == 0 && inode != FUSE_ROOT_ID) {
-      recorded = {};
-      inodes_.emplace_back();
-      unused_ids_.add_new_index(inode);
+      recorded = {.was_snapshot_inode = recorded.was_snapshot_inode};
+      inodes_.push_back({.was_snapshot_inode = recorded.was_snapshot_inode});
       continue;
     }
     inodes_.push_back({.id = recorded.id,
@@ -325,6 +347,7 @@ std::map<RecoveryRecord::NameSlot, Name> InodeTable::recover_state(RecoveryMemor
       inodes_by_id_.emplace(recorded.id, inode);
     }
   }
+  return_unused_ids();
   export_inodes(node_ids_);
   // The name of a new inode precedes the inode in the record.
   std::vector<RecoveryRecord::NameSlot> unused_slots;

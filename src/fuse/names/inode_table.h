@@ -60,6 +60,7 @@ struct KernelInode {
   bool may_have_synchronous_descriptor = true;  // Not part of the handover state.
   bool is_unlinked =
       false;  // See NameInvalidator::release_inode(). Not part of the handover state.
+  bool was_snapshot_inode = false;  // Of an unused element. See InodeIndexPool.
   boost::container::small_vector<const Name*, 1> names;  // Maintained by the table.
   MetadataState metadata;
 
@@ -156,7 +157,6 @@ class InodeTable {
 
   struct IdReservation {
     uint32_t count = 0;
-    bool was_snapshot_inode = false;
     bool is_erased = false;
   };
 
@@ -183,6 +183,7 @@ class InodeTable {
   void insert_node_id(KernelInodeId inode);
   void clear_elements();
   void restore_inode(SnapshotReader& reader);
+  void return_unused_ids();
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.
   InodeIndexPool unused_ids_;

@@ -30,6 +30,7 @@ struct RecordedInode {
   bool has_unwritten_data;
   bool has_unwritten_stores;
   bool is_immutable;
+  bool was_snapshot_inode;  // Of an unused element. See InodeIndexPool.
 
   [[nodiscard]] bool has_volatile_changes() const {
     return has_unwritten_data || has_unwritten_stores;

@@ -1,6 +1,7 @@
 #include "fuse/recovery/recovery_record.h"
 
 #include "base/log.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -122,9 +123,11 @@ RecordedInode& RecoveryRecord::add_inode(KernelInodeId inode) {
 
 void RecoveryRecord::erase_inode(KernelInodeId inode) {
   RecordedInode& state = get_inode(inode);
+  state.was_snapshot_inode |= is_snapshot_inode(state.id);
+  order_stores();
   state.lookup_count = 0;
   order_stores();
-  state = {};
+  state = {.was_snapshot_inode = state.was_snapshot_inode};
   end_creation(inode);
 }
 
