@@ -83,3 +83,6 @@ No test has shown a stale name or attribute from such a caller. In the source, t
 allocation of the inode and the wait for an earlier inode with its identifier. Stalling the first takes the throttling of a memory cgroup, which was not tried.
 That caller holds the parent's lock, so an expiry of its name waits for it, and only the attributes are at risk. A fix would count state D as progress only once an
 invalidation finds the inode.
+
+A listing can be stalled at will, by a buffer whose page is on a paused volume. `stalled_listing_keeps_old_attributes.py` does so in state D for 4 s, across a remote `chmod`,
+`unlink` and create, and sees no old result.

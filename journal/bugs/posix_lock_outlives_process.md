@@ -13,4 +13,5 @@ recognized.
 
 **Cost:** By count: two reads in `/proc` per such `close`.
 
-**Test:** `tests/scenarios/regressions/locks/posix_lock_outlives_process.py`.
+**Test:** `tests/scenarios/regressions/locks/posix_lock_outlives_process.py`. `known_issues/records/uninspectable_lock_outlives_process.py` shows the rest: the FLUSH of the
+call's own descriptor equals that of a duplicate, after which the wait must succeed.
