@@ -1,10 +1,8 @@
 #include "fuse/caller/process_scan.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -94,29 +92,6 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
   return uses;
 }
 
-// The parent of a mount can be outside the root of the process, and so absent from its table.
-bool has_mountpoint(const Path& mount_table, dev_t device, const std::string& suffix) {
-  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
-  std::set<int> candidate_parent_ids;
-  std::set<int> foreign_ids;
-  std::ifstream lines(mount_table);
-  for (std::string line; std::getline(lines, line);) {
-    int id = 0;
-    int parent_id = 0;
-    std::string mounted_device;
-    std::string root;
-    std::string mountpoint;
-    std::istringstream(line) >> id >> parent_id >> mounted_device >> root >> mountpoint;
-    if (mountpoint.ends_with(suffix)) {
-      candidate_parent_ids.insert(parent_id);
-    }
-    if (mounted_device != device_text) {
-      foreign_ids.insert(id);
-    }
-  }
-  return !std::ranges::includes(foreign_ids, candidate_parent_ids);
-}
-
 }  // namespace
 
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
@@ -184,24 +159,6 @@ bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number) {
            return std::ranges::count(list_file_mappings(directory, device), inode_number,
                                      &FileMapping::inode_number) > 0;
          });
-}
-
-bool may_be_mountpoint(dev_t device, const std::string& name) {
-  std::string suffix = "/";
-  for (const char character : name) {
-    const bool is_escaped = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
-    suffix += is_escaped ? fmt::format("\\{:03o}", int{character}) : std::string(1, character);
-  }
-  std::set<std::pair<Path, Path>> visited_roots;  // The table omits the mounts outside the root.
-  return std::ranges::any_of(list_processes(), [&](pid_t process_id) {
-    const Path directory = Path("/proc") / std::to_string(process_id);
-    std::error_code error;
-    return visited_roots
-               .emplace(std::filesystem::read_symlink(directory / "ns/mnt", error),
-                        std::filesystem::read_symlink(directory / "root", error))
-               .second &&
-           has_mountpoint(directory / "mountinfo", device, suffix);
-  });
 }
 
 }  // namespace rollfs

@@ -46,8 +46,4 @@ bool may_be_mapped_by_any_process(dev_t device, RecordNumber inode_number);
 // The same for a shared and writable mapping. Inspects `likely_process_id` first.
 bool may_have_writable_mapping(dev_t device, RecordNumber inode_number, pid_t likely_process_id);
 
-// False if no process has a mountpoint on `device` whose path ends in `name`. Reads each mount
-// namespace once.
-bool may_be_mountpoint(dev_t device, const std::string& name);
-
 }  // namespace rollfs

@@ -5,6 +5,9 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "format/directory.h"
+#include "fuse/names/inode_paths.h"
+#include "runtime/continuation.h"
+#include "runtime/worker_call.h"
 
 namespace rollfs {
 namespace {
@@ -109,7 +112,8 @@ Task<> DirectoryMover::move_directory(InodeId id) {
       co_await pin->move_finished.wait_until(loop.get_time() + kPollInterval);
       extend_deadline(*pin, start_time, deadline);
       if (loop.get_time() >= deadline || may_block_move(*pin) ||
-          (loop.get_time() >= start_time + kIndirectDeadlockTimeout && is_changing_directories())) {
+          (loop.get_time() >= start_time + kIndirectDeadlockTimeout &&
+           !list_changes(kIndirectDeadlockTimeout).empty())) {
         break;
       }
     }
@@ -151,6 +155,50 @@ Task<bool> DirectoryMover::wait_for_lock_holders(const PendingRequest& request, 
   const std::shared_ptr<WorkerThreads::Job> barrier = start_lock_barrier(locked_parents);
   co_await barrier->wait_until(dependencies_.loop.get_time() + kMoveTimeout);
   co_return true;
+}
+
+Task<bool> DirectoryMover::may_be_mountpoint(NameView name) {
+  const std::string path = build_dentry_path(name);
+  const CoveredPaths covered = co_await read_covered_paths();
+  co_return covered.may_contain(path == build_dentry_path(name) ? path
+                                                                : fmt::format(".../{}", name.text));
+}
+
+// The dentry can move between the revalidation that holds it and the read of the mount tables.
+Task<bool> DirectoryMover::may_detach_mounts(const Request& request, NameView name,
+                                             std::optional<InodeId> actual_inode) {
+  std::set<Name> names;
+  for (const Move* move : running_moves_) {
+    if (!request.worker_job && actual_inode != move->pin->directory &&
+        std::count(move->names.begin(), move->names.end(), name) > 0) {
+      names.insert(move->names.begin(), move->names.end());
+    }
+  }
+  if (names.empty()) {
+    return false;
+  }
+  return then(read_covered_paths(), [names](const CoveredPaths& covered) -> Task<bool> {
+    return std::ranges::any_of(
+        names, [&](const Name& other) { return covered.has_component(other.text); });
+  });
+}
+
+std::string DirectoryMover::build_dentry_path(NameView name) const {
+  std::string path = build_inode_path(dependencies_.table, name.parent);
+  for (KernelInodeId inode = name.parent; inode != FUSE_ROOT_ID && path.starts_with('/');) {
+    const KernelInode& directory = dependencies_.table.get_inode(inode);
+    if (directory.metadata.has_outdated_name || dependencies_.pins.find_pin(directory.id)) {
+      path = "...";
+    }
+    inode = directory.names.back()->parent;
+  }
+  return fmt::format("{}/{}", path == "/" ? "" : path, name.text);
+}
+
+Task<CoveredPaths> DirectoryMover::read_covered_paths() const {
+  return call_on_worker(
+      dependencies_.workers,
+      std::bind_front(CoveredPaths::read, dependencies_.worker.get_device_number()));
 }
 
 std::shared_ptr<WorkerThreads::Job> DirectoryMover::start_lock_barrier(
@@ -203,10 +251,13 @@ Task<> DirectoryMover::run_move(Move move) {
   const ScopeExit end_move([&] { std::erase(running_moves_, &move); });
   while (pin.target) {
     move.old_parents.insert(pin.parents.begin(), pin.parents.end());
+    move.names.insert(pin.names.begin(), pin.names.end());
     if (const Name* name = find_name(pin.directory)) {
       move.old_parents.insert(name->parent);
+      move.names.insert(*name);
     }
     const Name target = *pin.target;
+    move.names.insert(target);
     if (const NamePin* occupant = pins.find_pin(target).get();
         occupant == nullptr || occupant == &pin) {
       const bool is_moved = co_await move_dentry(move, target);
@@ -412,14 +463,19 @@ std::shared_ptr<const void> DirectoryMover::begin_directory_change(KernelInodeId
   return change;
 }
 
-std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes() const {
+std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes(
+    Duration min_removal_age) const {
   std::vector<std::vector<KernelInodeId>> changes;
   for (const auto& change : changes_) {
     if (!change.expired()) {
       changes.push_back(*change.lock());
     }
   }
-  for (const Request& request : dependencies_.requests) {
+  for (const PendingRequest& request : dependencies_.requests) {
+    if (request.header.opcode == FUSE_RMDIR && min_removal_age > 0s &&
+        dependencies_.loop.get_time() < request.arrival_time + min_removal_age) {
+      continue;
+    }
     if (std::vector directories = list_changed_directories(request); !directories.empty()) {
       changes.push_back(std::move(directories));
     }
@@ -427,7 +483,8 @@ std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes() const {
   return changes;
 }
 
-// All moves and renames between two parents also share one kernel lock, s_vfs_rename_mutex.
+// All moves and renames between two parents also share one kernel lock, s_vfs_rename_mutex. An
+// RMDIR waits for no move, except for the name lock of a directory that is itself being moved.
 bool DirectoryMover::may_block_move(const NamePin& pin) const {
   if (!pin.target) {
     return false;
@@ -435,10 +492,11 @@ bool DirectoryMover::may_block_move(const NamePin& pin) const {
   std::set<KernelInodeId> parents(pin.parents.begin(), pin.parents.end());
   const Name* name = find_name(pin.directory);
   parents.insert({pin.target->parent, name == nullptr ? 0 : name->parent});
-  return std::ranges::any_of(list_changes(), [&](const std::vector<KernelInodeId>& change) {
-    return (parents.size() > 1 && change[0] != change[1]) ||
-           std::ranges::find_first_of(change, parents) != change.end();
-  });
+  return std::ranges::any_of(list_changes(kIndirectDeadlockTimeout),
+                             [&](const std::vector<KernelInodeId>& change) {
+                               return (parents.size() > 1 && change[0] != change[1]) ||
+                                      std::ranges::find_first_of(change, parents) != change.end();
+                             });
 }
 
 }  // namespace rollfs

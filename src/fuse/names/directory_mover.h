@@ -5,6 +5,7 @@
 #include <set>
 
 #include "fs/filesystem.h"
+#include "fuse/caller/covered_paths.h"
 #include "fuse/names/name_pins.h"
 #include "fuse/protocol/request_queue.h"
 #include "fuse/worker/mount_worker.h"
@@ -46,6 +47,13 @@ class DirectoryMover {
   // the kernel only tries the locks for that, and otherwise gives ESTALE. Returns true after a wait
   // for the earlier requests that hold those locks.
   Task<bool> wait_for_lock_holders(const PendingRequest& request, InodeId id);
+  // False if no mount covers the dentry of `name`.
+  Task<bool> may_be_mountpoint(NameView name);
+  // Call when a LOOKUP has found `actual_inode`, or nothing. True if that reply could make the
+  // kernel invalidate the dentry of a directory that is being moved, and detach the mounts below
+  // it.
+  Task<bool> may_detach_mounts(const Request& request, NameView name,
+                               std::optional<InodeId> actual_inode);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
   [[nodiscard]] bool is_changing_directories() const { return !list_changes().empty(); }
   // Registers such a call in both parents while the result exists.
@@ -59,12 +67,16 @@ class DirectoryMover {
     TimePoint start_time;
     TimePoint deadline;                   // The pin is lifted then.
     std::set<KernelInodeId> old_parents;  // The dentry is in one of these.
+    std::set<Name> names;                 // The same, also after the pin is lifted.
     int lookup_count = 0;
   };
 
   // Returns null if the kernel has no name for `id`.
   [[nodiscard]] const Name* find_name(InodeId id) const;
   [[nodiscard]] bool has_outdated_name(InodeId id) const;
+  // As build_inode_path(), but only the last component while an ancestor may have another name.
+  [[nodiscard]] std::string build_dentry_path(NameView name) const;
+  [[nodiscard]] Task<CoveredPaths> read_covered_paths() const;
   void set_outdated_name(InodeId id, bool is_outdated) const;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id);
   Task<Result<>> start_move(std::shared_ptr<NamePin> pin);
@@ -83,8 +95,10 @@ class DirectoryMover {
   [[nodiscard]] bool has_pending_lookup(const NamePin& pin, NameView ignored_name) const;
   // Returns both parents and then the named inodes, if `request` renames or removes a directory.
   [[nodiscard]] std::vector<KernelInodeId> list_changed_directories(const Request& request) const;
-  // Returns such a list for each call that is_changing_directories() describes.
-  [[nodiscard]] std::vector<std::vector<KernelInodeId>> list_changes() const;
+  // Returns such a list for each call that is_changing_directories() describes. Omits each RMDIR
+  // that has run for less than `min_removal_age`.
+  [[nodiscard]] std::vector<std::vector<KernelInodeId>> list_changes(
+      Duration min_removal_age = 0s) const;
   // True if one of those calls holds a kernel lock that the move of `pin` needs.
   [[nodiscard]] bool may_block_move(const NamePin& pin) const;
 

@@ -85,6 +85,10 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     drop_entry();
     co_return co_await lookup_pinned_name(request, name, *pin, start_time, id);
   }
+  if (co_await directory_mover_.may_detach_mounts(request, full_name, id)) {
+    drop_entry();
+    co_return make_error(EINTR);  // Unlike any other reply, this keeps the dentry.
+  }
   if (entry && S_ISDIR(entry->attributes.mode) &&
       co_await directory_mover_.wait_for_lock_holders(get_pending_request(request), *id)) {
     drop_entry();

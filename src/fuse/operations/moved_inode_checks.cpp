@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
-#include "fuse/caller/process_scan.h"
 #include "fuse/operations/operations.h"
 #include "runtime/worker_call.h"
 
@@ -119,10 +118,7 @@ Task<Result<std::optional<Reply>>> Operations::check_moved_inode(Request& reques
     // A substitute would detach the mounts on a dentry that has probably been valid throughout.
     if (has_same_inode && !resolved_names_.is_outdated(name) &&
         (!keeps_names || file.link_count > 1) &&
-        (!caller.is_renaming ||
-         co_await call_on_worker(workers_,
-                                 std::bind_front(may_be_mountpoint, worker_.get_device_number(),
-                                                 std::string(name.text))))) {
+        (!caller.is_renaming || co_await directory_mover_.may_be_mountpoint(name))) {
       if (caller.is_renaming) {
         resolved_names_.exclude_names(thread_id, file.id, other_names);
       } else if (!keeps_names) {

@@ -40,8 +40,10 @@ def get_directory(connection: Connection) -> str:
     return connection.recv()
 
 
-def main(removes_directory: bool = False) -> int:
-    with Cluster(1) as inputs, Cluster(2) as cluster:
+def main(
+    removes_directory: bool = False, pause_s: int = 6, checks_first_getcwd: bool = True
+) -> int:
+    with Cluster(1, arguments=("-o", "hard")) as inputs, Cluster(2) as cluster:
         write_file(inputs.get_path(0, "source"), b"x" * 8192)
         inputs.control_node(0, "stop")  # Empties the cache.
         inputs.control_node(0, "start")
@@ -61,7 +63,7 @@ def main(removes_directory: bool = False) -> int:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         callers = [subprocess.Popen([sys.executable, "-c", WRITER_SOURCE, *paths], **pipes)]
         callers[0].stdout.readline()
-        inputs.inject_fault("pause-disk", "--duration", "6s")
+        inputs.inject_fault("pause-disk", "--duration", f"{pause_s}s")
         callers[0].stdin.write(b"\n")
         time.sleep(0.3)
         if "--control" not in sys.argv:
@@ -71,7 +73,8 @@ def main(removes_directory: bool = False) -> int:
                 callers.append(subprocess.Popen(["rmdir", cluster.get_path(1, "shots/empty")]))
         time.sleep(0.3)
         os.rename(cluster.get_path(0, "shots/old"), cluster.get_path(0, "done/new"))
-        directories = [get_directory(connection)]
+        directories = [get_directory(connection)] if checks_first_getcwd else []
+        time.sleep(0 if checks_first_getcwd else 1)
         callers.append(subprocess.Popen(["test", "-e", cluster.get_path(1, "shots/old")]))
         for caller in callers:
             caller.wait(60)
@@ -82,7 +85,7 @@ def main(removes_directory: bool = False) -> int:
         mountpoint = cluster.get_path(1, "done/new/cache")
         actual = {"getcwd": directories, "is_mounted": os.path.ismount(mountpoint)}
         subprocess.run(["umount", mountpoint], stderr=subprocess.DEVNULL)
-    expected = {"getcwd": ["new", "new"], "is_mounted": True}
+    expected = {"getcwd": ["new"] * len(directories), "is_mounted": True}
     print(f"after the rename and after the local calls: {expected=} {actual=}")
     return int(actual != expected)
 
