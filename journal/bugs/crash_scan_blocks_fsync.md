@@ -9,6 +9,8 @@ crash waited for it too.
 
 **Fix:** That process no longer blocks the scan. Only the files that had such a descriptor at the crash wait, for at most 25 s. They then report a possible loss.
 
-**Cost:** If the scan stays blocked, each of those files gives `EIO`, also an intact one.
+At first one blocked process failed all of those files. Each process now has a task of its own, so the timeout affects only the files that a blocked one maps writable.
 
-**Test:** `regressions/mapping/crash_scan_blocks_fsync.py`. No scenario reaches the timeout: a process that blocks this scan would also block those of concurrent tests.
+**Cost:** Those files give `EIO`, also an intact one. All of them do if even the mappings of a process cannot be listed.
+
+**Test:** `regressions/mapping/crash_scan_blocks_fsync.py`, and `crash_scan_timeout_fails_other_files.py` for the timeout.

@@ -18,12 +18,9 @@ A process can block its part of that scan. After 10 s the file is marked: see [t
 
 Recording the users in the recovery memory was the first plan. It would have missed exits, so it was dropped.
 
-**Still open:** while a process has a descriptor of the file, the reply cannot wait, because `sendfile` reads a page under write-back without a request. The job then
-exits at once, and other nodes read the old content until the rejoin; `rename` and `link` fail meanwhile. If the node dies or its daemon crashes before that rejoin, the
-file stays readable. Failing the reads of each file with an abandoned intent would close that, but would deny confirmed data after every death of a node, such as each
-database of LMDB. Disk format 1 has no mark.
+While another process had a descriptor of the file, the reply could not wait: see [lost_stores_readable_before_rejoin](lost_stores_readable_before_rejoin.md).
 
 **Cost:** The stack does not show the file, so a job that waits in `munmap` makes every file unreadable that loses stores on its node at that time. So does a process that
 has the file open and exits with 0 without having stored. That `munmap` or exit waits for the rejoin, also on a `soft` mount. Nothing changes without a loss.
 
-**Test:** `regressions/mapping/exit_hides_lost_stores.py` and `daemon_crash_in_munmap_loses_stores.py`, and `known_issues/data/lost_stores_readable_before_rejoin.py` for the rest.
+**Test:** `regressions/mapping/exit_hides_lost_stores.py` and `daemon_crash_in_munmap_loses_stores.py`.

@@ -8,7 +8,8 @@
 had loaded a page.
 
 **Fix:** A fault through a read-only description does not count. A read-only mapping of an `O_RDWR` descriptor
-still does: the READ does not show the protection, nor `/proc` a mapping whose `munmap` has begun.
+still does: the READ does not show the protection, nor `/proc` a mapping whose `munmap` has begun. A scan at the lapse would not decide
+either: a mapping can have stored before an `mprotect`, which was [a silent loss](protected_mapping_loses_stores_silently.md).
 
 **Cost:** None.
 

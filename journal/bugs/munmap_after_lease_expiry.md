@@ -13,7 +13,7 @@ their write-backs before the commit.
 shows a descriptor, whose `close` waits instead. If the stores are lost, the mapping processes get `SIGBUS`
 before the reply.
 
-Open: with such a descriptor, `munmap` still returns, as it does if the daemon crashes during the wait. A
+It [stays withheld](lost_stores_readable_before_rejoin.md) if a job has no descriptor. Open: a
 descriptor that `/proc` does not show can read the withheld page by `sendfile` after it has become stale.
 
 **Cost.** One scan of `/proc` and up to two blocked threads for each dirty file at a lapse. The exit of a killed

@@ -6,6 +6,10 @@
 
 **Cause:** Each page that a node with an `O_RDWR` descriptor caches counts as written, which the seal forbids.
 
-**Fix:** None yet.
+**Fix:** A copy gets its pages if no process maps the file, as on a full volume. No store can reach them, since `mmap` drops them.
 
-**Test:** `tests/scenarios/known_issues/records/old_descriptor_fails_sealed_sendfile.py`, an expected failure.
+**Still open:** page faults, and copies of a file that is mapped on that node, give `EIO` until the old descriptor is closed. The READ does not show which mappings will use its page.
+
+**Cost:** One scan of `/proc` for each such READ.
+
+**Test:** `tests/scenarios/regressions/mapping/old_descriptor_fails_sealed_sendfile.py`.

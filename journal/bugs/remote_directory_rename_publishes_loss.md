@@ -20,12 +20,13 @@ measured 31 s for the rename of 300,000 files on a healthy cluster, during which
 once the root shows that a file with several links has lost stores. The flag of the first page (4863bd9b) is removed: no record tells whether a dead node had an
 intent, and a walk after any failure of a node would have kept the stall on each real cluster.
 
-**Open:** until its node rejoins, only a write intent shows a loss, and no list leads from a directory to the intents. That needs a new kind of entry in the slot table.
-Failing the reads of a file with an abandoned intent would deny the data that an earlier `msync` has confirmed. Hard links from release 1.3.0 or from disk format 1
+The intents of a dead node have [a fix of their own](directory_rename_after_kill_publishes_loss.md).
+
+**Open:** Hard links from release 1.3.0 or from disk format 1
 have flagged nothing. A directory that moves while the flags above it are set can leave its new parent without one.
 
 **Cost:** Each rename of a directory with the loss flag locks and reads the inodes in it, about 0.1 ms each. After one loss in a file with several links, that holds
 permanently for each directory with the link flag. The first flag of a directory takes a commit. Each link into another directory reads the inodes of the directories above (counted).
 
 **Test:** `tests/scenarios/regressions/mapping/remote_directory_rename_publishes_loss.py`, `hard_link_directory_rename_publishes_loss.py`, `directory_rename_reads_whole_tree.py` and
-`WriteIntentTest`. Expected failures: `known_issues/data/directory_rename_after_kill_publishes_loss.py` and `converted_link_directory_rename_publishes_loss.py`.
+`WriteIntentTest`. Expected failure: `known_issues/data/converted_link_directory_rename_publishes_loss.py`.

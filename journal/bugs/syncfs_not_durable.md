@@ -11,7 +11,7 @@ nothing on a real mount (`allows_writeback`); only the simulator and the volume 
 `msync` or `fsync`. No cheaper fix was found, since the call waits for nothing that the daemon controls:
 
 - `sync_inodes_sb` (`fs/fs-writeback.c`) returns without waiting if the superblock has `SB_I_NO_DATA_INTEGRITY`, as that of FUSE does. So a dirty page or inode does not help.
-- SYNCFS is sent only to virtiofs, to `fuseblk`, and with the INIT flag `FUSE_HAS_SYNCFS`. A probe as root on Linux 7.3 got protocol 7.46 without that flag.
+- SYNCFS is sent only to virtiofs, to `fuseblk`, and with the INIT flag `FUSE_HAS_SYNCFS`. A probe as root on Linux 7.3 got protocol 7.46 without that flag, which protocol 7.47 adds.
   On a later kernel, accepting it would forbid the live return to 1.2.0, which refuses unknown INIT flags.
 - `fuseblk` needs root and a block device for each mount, and changes the filesystem type. It was not tried.
 

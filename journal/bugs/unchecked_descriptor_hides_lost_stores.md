@@ -12,11 +12,9 @@ readers fail. The decision waits for the RELEASE because each child process disc
 check of an exit needs no mapping.
 
 **Still open:** RELEASE is asynchronous, so a reader directly after `dup2` can precede the mark, and a live upgrade or a crash of the daemon before the RELEASE forgets the failed FLUSH.
-An ordinary file that is named like the index of SQLite or the lock file of LMDB is never marked. Its header cannot decide, since that of a new index can be among the lost stores.
-The tester also saw an intermittent loss for a job in a `chroot` below the mount, whose `mountinfo` lacks the mount. That was not attempted.
+The same tester found the losses for [a name](shared_memory_name_hides_lost_stores.md) and in [a chroot](chroot_hides_lost_stores.md).
 
 **Cost:** Nothing without a loss. After one, each failing FLUSH waits for a read of `/proc`, and one in `execve` for the timeout of 3 s. The failed `close` of an
 uninspectable caller makes the file unreadable until `sync FILE`.
 
-**Test:** `regressions/mapping/unchecked_descriptor_hides_lost_stores.py` and `other_descriptor_hides_lost_stores.py`, and
-`known_issues/data/shared_memory_name_hides_lost_stores.py` for the name.
+**Test:** `regressions/mapping/unchecked_descriptor_hides_lost_stores.py` and `other_descriptor_hides_lost_stores.py`.

@@ -17,7 +17,8 @@ struct SlotHeader {
   uint64_t cached_block_count = 0;
   uint32_t entry_count = 0;               // Entries of the table that are not kEmpty.
   uint32_t initialized_sector_count = 0;  // Later sectors of the table are unwritten.
-  // Of the member that has the kPendingNames entries of the table, or 0 if there are none.
+  // Of the member that has the kPendingNames entries of the table, or 0 if there are none. It can
+  // also be set for the kTruncation entries of write intents.
   uint64_t pending_name_incarnation = 0;
   // The sum of compute_entry_hash() over the table, which exposes a lost write of either. It is 0
   // in format 1, and until the first change after a conversion.
@@ -35,7 +36,7 @@ enum class SlotEntryKind : uint8_t {
   kFreeRecord = 2,  // The unused record `number`, whose sector has any content but a linked inode.
   kOrphan = 3,      // Inode `number` of generation `detail`, which has no link.
   kTruncation = 4,  // Inode `number` of generation `detail`, if it still exists, may have extents
-                    // past its end. The entry does not own it.
+                    // past its end, or a write intent. The entry does not own it.
   kExtension = 5,   // Record `number` is a further sector of the table.
   kPendingNames = 6,  // Record `number` lists names that are not in their buckets yet.
   // The member may be writing in place to `detail` unwritten blocks of a file, from block `number`.

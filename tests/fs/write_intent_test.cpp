@@ -130,6 +130,20 @@ TEST_P(WriteIntentTest, RecordedLossBlocksTheRenameOfEachDirectoryAboveTheFile) 
   EXPECT_OK(node.rename_file("/shot", "/published"));
 }
 
+TEST_P(WriteIntentTest, FailureOfTheNodeBlocksTheRenameOfEachDirectoryAboveTheFile) {
+  get_node(1).get_mount().get_filesystem().unpin_file(file_);
+  for (const char* path : {"/shot", "/shot/staging", "/shot/other"}) {
+    ASSERT_OK(get_node(1).create_directory(path));
+  }
+  ASSERT_OK(get_node(1).rename_file("/file", "/shot/staging/file"));
+  ASSERT_OK(map_file(1));
+  kill_node(1);
+  SimulatedNode& node = get_node(2);
+  EXPECT_EQ(get_error_code(node.rename_file("/shot/staging", "/shot/done")), EIO);
+  EXPECT_EQ(get_error_code(node.rename_file("/shot", "/published")), EIO);
+  EXPECT_OK(node.rename_file("/shot/other", "/other"));
+}
+
 TEST_P(WriteIntentTest, ExactlyTheChangesOfTheDataRaiseItsVersion) {
   get_node(1).get_mount().get_filesystem().unpin_file(file_);
   std::optional<uint32_t> version;

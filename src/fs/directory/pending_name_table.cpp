@@ -130,11 +130,6 @@ void PendingNameTable::free_records() {
   update_header();
 }
 
-void PendingNameTable::update_header() {
-  const uint64_t incarnation = records_.empty() ? 0 : volume_.incarnation;
-  if (table_.get_header().pending_name_incarnation != incarnation) {
-    table_.modify_header().pending_name_incarnation = incarnation;
-  }
-}
+void PendingNameTable::update_header() { table_.set_has_pending_names(!records_.empty()); }
 
 }  // namespace rollfs

@@ -7,12 +7,22 @@
 #include "base/probe.h"
 #include "dlm/lock_mode.h"
 #include "dlm/lock_watch.h"
+#include "fs/operations/lost_descendants.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
+
+Task<> flag_ancestors_and_notify(Volume& volume, InodeCache& inodes, std::vector<InodeId> files,
+                                 std::shared_ptr<WaitQueue> finished) {
+  if (const Result<> result = co_await flag_ancestors(volume, inodes, files); !result) {
+    log_warning("cannot flag the directories above {} files of a failed node: {}", files.size(),
+                result.error().to_string());
+  }
+  finished->notify_all();
+}
 
 constexpr Duration kRetryInterval = 250ms;
 // A directory is busy while the mean interval between its removals is shorter.
@@ -276,6 +286,7 @@ Task<Result<>> PendingNames::adopt_names(SlotTable& source) {
   if (source.get_header().pending_name_incarnation == 0) {
     co_return {};
   }
+  co_await flag_abandoned_files(source);
   std::vector<AbandonedRecord> records = CO_TRY(co_await table_.read_records(source));
   std::map<LockName, LockMode> modes;  // In lock order.
   for (const AbandonedRecord& record : records) {
@@ -302,6 +313,23 @@ Task<Result<>> PendingNames::adopt_names(SlotTable& source) {
     }
   }
   co_return {};
+}
+
+// The closed barrier delays name operations on every node, so a slow remainder follows its opening.
+Task<> PendingNames::flag_abandoned_files(const SlotTable& source) {
+  constexpr Duration kTimeout = 2s;
+  std::vector<InodeId> files;
+  for (const TablePosition position : source.list_positions()) {
+    if (const SlotEntry& entry = source.get_entry(position);
+        entry.kind == SlotEntryKind::kTruncation) {
+      files.push_back({entry.number, entry.detail});
+    }
+  }
+  if (!files.empty()) {
+    const auto finished = std::make_shared<WaitQueue>();
+    tasks_.spawn(flag_ancestors_and_notify(volume_, inodes_, std::move(files), finished));
+    co_await finished->wait_until(volume_.get_loop().get_time() + kTimeout);
+  }
 }
 
 Task<Result<>> PendingNames::insert_all_names() {

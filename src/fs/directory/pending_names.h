@@ -82,6 +82,8 @@ class PendingNames : private LockHooks {
   Task<Result<>> insert_name(NameKey key);
   Task<Result<>> insert_names(std::vector<NameKey> keys);
   Task<Result<>> insert_or_discard_name(NameKey key);
+  // Flags the directories above the files for which `source` lists a write intent.
+  Task<> flag_abandoned_files(const SlotTable& source);
   Task<> insert_with_retries(std::vector<NameKey> keys);
 
   Volume& volume_;

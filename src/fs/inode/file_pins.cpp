@@ -66,14 +66,25 @@ Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
     co_return {};
   }
   std::optional<MappingIntent>& intent = inode->own_write_intent;
-  if (!intent) {
+  const auto needs_table_entry = [&] {
+    const InodeFields& fields = inode->get_fields();
+    return volume_.has_format_2() && fields.link_count > 0 && !intent->table_position;
+  };
+  if (!intent || needs_table_entry()) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     if (!pins_.contains(id) || shared_pins_.contains(id) || inodes_.find(id.number) != inode) {
       co_return {};
     }
-    intent = MappingIntent{.mount_tag = mount_tag};
-    inode->modify_unversioned_fields();
-    intent->mark = volume_.log.get_commit_mark();
+    bool has_changed = !intent;
+    intent = intent.value_or(MappingIntent{.mount_tag = mount_tag});
+    if (needs_table_entry()) {
+      intent->table_position = table_.insert_write_intent(id);
+      has_changed |= intent->table_position.has_value();
+    }
+    if (has_changed) {
+      inode->modify_unversioned_fields();
+      intent->mark = volume_.log.get_commit_mark();
+    }
   }
   // Only a link can publish an orphan, and its commit includes the intent.
   if (inode->get_fields().link_count > 0 && !volume_.log.is_durable(intent->mark)) {
@@ -88,8 +99,13 @@ Task<Result<>> FileData::clear_write_intent(const std::shared_ptr<Inode>& inode)
     return Result<>();
   }
   return and_then(volume_.log.wait_for_capacity(), [this, inode] {
-    if (!pins_.contains(inode->get_id()) && std::exchange(inode->own_write_intent, {}) &&
-        inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
+    if (pins_.contains(inode->get_id()) || !inode->own_write_intent) {
+      return Result<>();
+    }
+    if (const auto position = std::exchange(inode->own_write_intent, {})->table_position) {
+      table_.erase_write_intent(*position);
+    }
+    if (inodes_.find(inode->get_id().number) == inode) {  // Else it has been freed.
       inode->modify_unversioned_fields();
     }
     return Result<>();

@@ -53,6 +53,7 @@ struct DeferralState {
 struct MappingIntent {
   uint32_t mount_tag = 0;
   WriteAheadLog::CommitMark mark;
+  std::optional<uint32_t> table_position;  // From SlotTable::insert_write_intent().
 };
 
 class HoleReservation;

@@ -70,8 +70,8 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
 Task<Result<>> DataLossOperations::block_reads_after_loss(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
-  if (!volume_.has_format_2() || !inode->has_unreported_loss() || fields.link_count == 0 ||
-      fields.size == 0 || fields.owners != SharedMemoryOwners{}) {
+  if (!inode->has_unreported_loss() || fields.link_count == 0 || fields.size == 0 ||
+      fields.owners != SharedMemoryOwners{}) {
     co_return {};
   }
   log_warning("reads of inode {} now fail: its writer has exited without noticing lost stores",

@@ -1,5 +1,6 @@
 #include "fs/operations/lost_descendants.h"
 
+#include "fs/directory/pending_names.h"
 #include "fs/operations/data_loss_operations.h"
 #include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
@@ -24,35 +25,49 @@ bool has_flag(const InodeFields& fields, DataLoss flag) {
 }
 
 // Returns the parent of `id`. The caller commits.
-Task<Result<RecordNumber>> set_flag(const NamespaceServices& services, InodeId id, DataLoss flag) {
-  const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
+Task<Result<RecordNumber>> set_flag(Volume& volume, InodeCache& inodes, InodeId id, DataLoss flag) {
+  const LockedInode inode = CO_TRY(co_await inodes.lock(id, LockMode::kExclusive));
   if (!has_flag(inode->get_fields(), flag)) {
-    CO_TRY(co_await services.volume.log.wait_for_capacity());
+    CO_TRY(co_await volume.log.wait_for_capacity());
     inode->modify_unversioned_fields().data_loss = flag;
   }
   co_return inode->get_fields().parent.number;
 }
 
-Task<Result<>> flag_directories(const NamespaceServices& services, RecordNumber number,
+Task<Result<>> flag_directories(Volume& volume, InodeCache& inodes, RecordNumber number,
                                 DataLoss flag) {
   std::set<RecordNumber> visited{0, kRootInode.number};  // Damaged parents can form a cycle.
   bool has_changed = false;
   while (visited.insert(number).second) {
-    const InodeId id = CO_TRY(co_await services.inodes.identify_inode(number));
-    const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
+    const InodeId id = CO_TRY(co_await inodes.identify_inode(number));
+    const InodeFields fields = CO_TRY(co_await inodes.read_fields(id));
     number = fields.parent.number;
     if (S_ISDIR(fields.mode) && !has_flag(fields, flag)) {
-      number = CO_TRY(co_await set_flag(services, id, flag));
+      number = CO_TRY(co_await set_flag(volume, inodes, id, flag));
       has_changed = true;
     }
   }
-  co_return has_changed ? co_await services.volume.log.commit() : Result<>();
+  co_return has_changed ? co_await volume.log.commit() : Result<>();
 }
 
-Task<Result<>> flag_directory(const NamespaceServices& services, RecordNumber number,
+Task<Result<>> flag_directory(Volume& volume, InodeCache& inodes, RecordNumber number,
                               DataLoss flag) {
   return skip_if_freed_or_damaged("flag the directories from inode", number,
-                                  flag_directories(services, number, flag));
+                                  flag_directories(volume, inodes, number, flag));
+}
+
+Task<Result<>> flag_file_ancestors(Volume& volume, InodeCache& inodes, InodeId file) {
+  LockedInode inode = CO_TRY(co_await inodes.lock(file, LockMode::kProtectedRead));
+  const InodeFields fields = inode->get_fields();
+  if (!has_lost_stores(*inode) || fields.link_count == 0 || !volume.has_format_2()) {
+    co_return {};
+  }
+  inode = {};
+  if (fields.link_count > 1 || fields.has_removed_link) {
+    CO_TRY(co_await set_flag(volume, inodes, kRootInode, kLossFlag));
+    CO_TRY(co_await volume.log.commit());
+  }
+  co_return co_await flag_directory(volume, inodes, fields.last_parent, kLossFlag);
 }
 
 Task<Result<>> check_child(const NamespaceServices& services, InodeId id, DataLoss flag,
@@ -85,21 +100,28 @@ Task<Result<>> check_children(const NamespaceServices& services, InodeId directo
 }  // namespace
 
 Task<Result<>> flag_ancestors(const NamespaceServices& services, InodeId file) {
-  LockedInode inode = CO_TRY(co_await services.inodes.lock(file, LockMode::kProtectedRead));
-  const InodeFields fields = inode->get_fields();
-  if (!has_lost_stores(*inode) || fields.link_count == 0 || !services.volume.has_format_2()) {
-    co_return {};
+  return flag_file_ancestors(services.volume, services.inodes, file);
+}
+
+Task<Result<>> flag_ancestors(Volume& volume, InodeCache& inodes, std::span<const InodeId> files) {
+  std::vector<Task<Result<>>> tasks;
+  tasks.reserve(files.size());
+  for (const InodeId id : files) {
+    tasks.push_back(skip_if_freed_or_damaged("flag the directories above inode", id.number,
+                                             flag_file_ancestors(volume, inodes, id)));
   }
-  inode = {};
-  if (fields.link_count > 1 || fields.has_removed_link) {
-    CO_TRY(co_await set_flag(services, kRootInode, kLossFlag));
-    CO_TRY(co_await services.volume.log.commit());
-  }
-  co_return co_await flag_directory(services, fields.last_parent, kLossFlag);
+  return run_all(volume.get_loop(), std::move(tasks), kMaxConcurrentReadCount);
+}
+
+Task<Result<>> flag_link_directory(const NamespaceServices& services, RecordNumber directory) {
+  return flag_directory(services.volume, services.inodes, directory, kLinkFlag);
 }
 
 void DirectoryFlagger::add_name(const Inode& inode, InodeId parent, bool keeps_old_name) {
   const InodeFields& fields = inode.get_fields();
+  awaits_adoption_ |= inode.is_directory() && services_.volume.has_format_2() &&
+                      !ignores_adoption_ &&
+                      !services_.pending_names.get_adoption_barrier().is_open();
   const RecordNumber old_parent = inode.is_directory() ? fields.parent.number : fields.last_parent;
   if (!services_.volume.has_format_2() || (old_parent == parent.number && fields.link_count > 0)) {
     return;
@@ -119,8 +141,16 @@ void DirectoryFlagger::add_directory(RecordNumber number, DataLoss flag) {
 }
 
 Task<Result<>> DirectoryFlagger::flag_directories() {
+  if (std::exchange(awaits_adoption_, false)) {
+    const Result<> result =
+        co_await services_.pending_names.get_adoption_barrier().wait_until_open();
+    ignores_adoption_ = !result && result.error().code == kErrorCorrupt;
+    if (!ignores_adoption_) {
+      CO_TRY(result);
+    }
+  }
   for (const auto& [number, flag] : std::exchange(pending_flags_, {})) {
-    CO_TRY(co_await flag_directory(services_, number, flag));
+    CO_TRY(co_await flag_directory(services_.volume, services_.inodes, number, flag));
   }
   co_return {};
 }

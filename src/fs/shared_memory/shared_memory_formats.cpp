@@ -110,8 +110,12 @@ std::optional<std::string> find_lmdb_data_name(std::string_view lock_name) {
   return lock_name == "lock.mdb" ? std::optional<std::string>("data.mdb") : std::nullopt;
 }
 
-bool is_shared_memory_name(std::string_view name) {
-  return name.ends_with("-shm") || find_lmdb_data_name(name);
+std::optional<std::string> find_sqlite_log_name(std::string_view index_name) {
+  constexpr std::string_view kSuffix = "-shm";
+  if (!index_name.ends_with(kSuffix)) {
+    return std::nullopt;
+  }
+  return std::string(index_name.substr(0, index_name.size() - kSuffix.size())) + "-wal";
 }
 
 bool is_shared_memory_header(ByteSpan header) {

@@ -21,8 +21,10 @@ std::optional<LmdbThreads> find_lmdb_threads(ByteSpan header);
 // Returns the name of the data file in the directory of the lock file `lock_name`.
 std::optional<std::string> find_lmdb_data_name(std::string_view lock_name);
 
-// These are true for the index of SQLite and the lock file of LMDB, which hold no data of a user.
-bool is_shared_memory_name(std::string_view name);
+// Returns the name of the write-ahead log in the directory of SQLite's index `index_name`.
+std::optional<std::string> find_sqlite_log_name(std::string_view index_name);
+
+// True for the index of SQLite and the lock file of LMDB, which hold no data of a user.
 bool is_shared_memory_header(ByteSpan header);
 
 // An LMDB data file starts with two meta pages.

@@ -304,6 +304,34 @@ TimePoint SlotTable::get_usage_match_time() {
   return usage_match_time_;
 }
 
+void SlotTable::set_has_pending_names(bool has_pending_names) {
+  has_pending_names_ = has_pending_names;
+  update_barrier_incarnation();
+}
+
+std::optional<TablePosition> SlotTable::insert_write_intent(InodeId id) {
+  if (write_intent_count_ >= get_capacity() / 16 || header_.entry_count >= get_capacity() / 2) {
+    return std::nullopt;
+  }
+  ++write_intent_count_;
+  update_barrier_incarnation();
+  return insert({SlotEntryKind::kTruncation, id.number, id.generation});
+}
+
+void SlotTable::erase_write_intent(TablePosition position) {
+  erase(position);
+  --write_intent_count_;
+  update_barrier_incarnation();
+}
+
+void SlotTable::update_barrier_incarnation() {
+  const uint64_t incarnation =
+      has_pending_names_ || write_intent_count_ > 0 ? volume_.incarnation : 0;
+  if (header_.pending_name_incarnation != incarnation) {
+    modify_header().pending_name_incarnation = incarnation;
+  }
+}
+
 SlotHeader& SlotTable::modify_header() {
   get_usage_match_time();
   volume_.log.mark_dirty(*this);

@@ -37,6 +37,13 @@ class SlotTable : private Serializable {
   // Includes the extensions.
   [[nodiscard]] size_t get_capacity() const;
 
+  // Each of these sets SlotHeader::pending_name_incarnation, and so closes the AdoptionBarrier
+  // after a failure of this node.
+  void set_has_pending_names(bool has_pending_names);
+  // Returns nothing if the entry could delay other changes.
+  std::optional<TablePosition> insert_write_intent(InodeId id);
+  void erase_write_intent(TablePosition position);
+
   // True if the orphans approach the part of the capacity at which operations have to wait.
   [[nodiscard]] bool needs_extension() const;
   // Notified while needs_extension() is true.
@@ -78,6 +85,7 @@ class SlotTable : private Serializable {
   };
 
   void serialize() override;
+  void update_barrier_incarnation();
   [[nodiscard]] bool is_usage_at_home();
   [[nodiscard]] size_t get_max_sector_count() const;
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
@@ -107,6 +115,8 @@ class SlotTable : private Serializable {
   std::map<TablePosition, TablePosition>
       moved_positions_;  // From removed extensions to `sectors_`.
   size_t orphan_count_ = 0;
+  size_t write_intent_count_ = 0;
+  bool has_pending_names_ = false;
   uint64_t checksum_ = 0;  // Also in format 1, whose header does not store it.
   WaitQueue extension_demand_;
   // Lowest first, which keeps the changes of one transaction in few sectors.

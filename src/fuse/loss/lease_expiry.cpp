@@ -2,8 +2,8 @@
 //
 // One page of each file with uncommitted stores stays under write-back. It is locked, so no mapping
 // can use it when it becomes stale, but sendfile() could. That call needs a descriptor, and none
-// can be opened without a lease. So the page is released if one is found, whose close() waits
-// instead. A late scan releases nothing.
+// can be opened without a lease. So the page is released if one is found, unless a process without
+// a descriptor can have stored: the others wait in close() instead. A late scan releases nothing.
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -35,13 +35,18 @@ bool is_unmapping(pid_t process_id, bool is_descendant) {
       });
 }
 
-// Returns those of `user_ids` and of their descendants that wait in munmap().
-std::vector<pid_t> find_unmapping_processes(const std::set<pid_t>& user_ids) {
+std::vector<pid_t> add_descendants(const std::set<pid_t>& user_ids) {
   std::vector<pid_t> process_ids(user_ids.begin(), user_ids.end());
   for (size_t index = 0; index < process_ids.size(); ++index) {
     std::ranges::copy_if(list_child_processes(process_ids[index]), std::back_inserter(process_ids),
                          [&](pid_t child_id) { return !user_ids.contains(child_id); });
   }
+  return process_ids;
+}
+
+// Returns those of `user_ids` and of their descendants that wait in munmap().
+std::vector<pid_t> find_unmapping_processes(const std::set<pid_t>& user_ids) {
+  std::vector<pid_t> process_ids = add_descendants(user_ids);
   std::erase_if(process_ids, [&](pid_t id) { return !is_unmapping(id, !user_ids.contains(id)); });
   return process_ids;
 }
@@ -96,14 +101,24 @@ Task<> WritablePages::supervise_withheld_page(FileReference file) {
   if (!services_.pages.lock_withheld_range(inode)) {
     co_return;
   }
-  const RecordNumber number = services_.table.get_inode(inode).id.number;
+  const InodeId id = services_.table.get_inode(inode).id;
   std::vector<pid_t>& process_ids = blocked_processes_[inode];
   TaskScope mapping_scan(services_.loop);
-  mapping_scan.spawn(mapping_scanner_.collect_storing_processes(number, process_ids));
-  if (!co_await mapping_scanner_.find_descriptor(number)) {
+  mapping_scan.spawn(mapping_scanner_.collect_storing_processes(id.number, process_ids));
+  if (!co_await mapping_scanner_.find_descriptor(id.number)) {
     co_await mapping_scan.join();
-  } else {
-    process_ids.clear();
+    co_return;
+  }
+  mapping_scan.cancel_all();
+  process_ids.clear();
+  const LostStoreSignaler::ScanResult writers = co_await services_.errors.find_writers(id);
+  const auto users = users_.find(inode);
+  const auto is_unmapping_process = [&](pid_t process_id) {
+    return writers.unmapping_process_ids.contains(process_id);
+  };
+  if (!writers.has_mapping_process &&
+      (writers.unmapping_process_ids.empty() || users == users_.end() ||
+       std::ranges::none_of(add_descendants(users->second.process_ids), is_unmapping_process))) {
     services_.writer.stop_withholding(inode);
   }
 }

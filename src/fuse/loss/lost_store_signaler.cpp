@@ -17,6 +17,7 @@ namespace rollfs {
 namespace {
 
 constexpr Duration kScanTimeout = 10s;
+constexpr Duration kPassiveScanTimeout = 2s;
 // /proc/TID/syscall blocks while the thread waits for a FLUSH in execve().
 constexpr Duration kCallInspectionTimeout = 3s;
 
@@ -43,12 +44,21 @@ bool is_in_close_or_failing(uint32_t thread_id) {
   return call && call->number == SYS_close;
 }
 
-// Returns 0 unless a thread waits for the write-backs of a removed mapping, and sees the mount.
+// The mount table of a thread omits the mounts above its root.
+bool may_use_mount(pid_t thread_id, dev_t device) {
+  std::error_code error;
+  return read_filesystem_type(thread_id, device) ||
+         get_cached_status(fmt::format("/proc/{}/root", thread_id)).device == device ||
+         std::filesystem::equivalent(fmt::format("/proc/{}/ns/mnt", thread_id), "/proc/self/ns/mnt",
+                                     error);
+}
+
+// Returns 0 unless a thread waits for the write-backs of a removed mapping, possibly on `device`.
 uint32_t find_unmapping_thread(pid_t process_id, dev_t device) {
   for (const auto& task : list_proc_directory(fmt::format("/proc/{}/task", process_id))) {
     const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
     if (read_thread_file(thread_id, "stack").find(" fuse_vma_close") != std::string::npos &&
-        read_filesystem_type(thread_id, device)) {
+        may_use_mount(thread_id, device)) {
       return thread_id;
     }
   }
@@ -77,8 +87,18 @@ std::map<RecordNumber, bool> inspect_descriptors(pid_t process_id, dev_t device,
 }  // namespace
 
 Task<LostStoreSignaler::ScanResult> LostStoreSignaler::scan_file(RecordNumber inode_number) {
-  const std::shared_ptr<Scanner::Scan> scan = scanner_.start_scan(inode_number);
-  const TimePoint deadline = loop_.get_time() + kScanTimeout;
+  return run_scan(scanner_, inode_number, kScanTimeout);
+}
+
+Task<LostStoreSignaler::ScanResult> LostStoreSignaler::find_writers(RecordNumber inode_number) {
+  return run_scan(passive_scanner_, inode_number, kPassiveScanTimeout);
+}
+
+Task<LostStoreSignaler::ScanResult> LostStoreSignaler::run_scan(Scanner& scanner,
+                                                                RecordNumber inode_number,
+                                                                Duration timeout) {
+  const std::shared_ptr<Scanner::Scan> scan = scanner.start_scan(inode_number);
+  const TimePoint deadline = loop_.get_time() + timeout;
   while (!scan->is_complete() && loop_.get_time() < deadline) {
     co_await scan->progress.wait_until(deadline);
   }
@@ -97,7 +117,8 @@ Task<bool> LostStoreSignaler::will_notice_close_error(uint32_t thread_id) {
 }
 
 // The mappings precede the threads, because a process can begin a munmap() meanwhile.
-Task<> LostStoreSignaler::inspect_process(pid_t process_id, Scanner::Batch scans) {
+Task<> LostStoreSignaler::inspect_process(bool sends_signals, pid_t process_id,
+                                          Scanner::Batch scans) {
   std::set<RecordNumber> numbers = Scanner::get_inode_numbers(scans);
   const std::map<RecordNumber, bool> open_files = co_await call_on_worker(
       workers_, std::bind_front(inspect_descriptors, process_id, device_number_, numbers));
@@ -109,12 +130,17 @@ Task<> LostStoreSignaler::inspect_process(pid_t process_id, Scanner::Batch scans
     }
   }
   for (const MappingKind kind : kMappingKinds) {
-    const std::set<RecordNumber> signaled_numbers = co_await call_on_worker(
-        workers_,
-        std::bind_front(signal_storing_process, process_id, device_number_, numbers, kind));
-    for (const RecordNumber number : signaled_numbers) {
-      record_signal(number);
-      numbers.erase(number);
+    const std::set<RecordNumber> mapped_numbers = co_await call_on_worker(
+        workers_, std::bind_front(sends_signals ? signal_storing_process : find_storable_files,
+                                  process_id, device_number_, numbers, kind));
+    for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
+      if (mapped_numbers.contains(scan->inode_number)) {
+        scan->findings.has_mapping_process = true;
+        numbers.erase(scan->inode_number);
+        if (sends_signals) {
+          record_signal(scan->inode_number);
+        }
+      }
     }
   }
   const std::optional<bool> is_failing = co_await call_on_worker(
@@ -124,8 +150,11 @@ Task<> LostStoreSignaler::inspect_process(pid_t process_id, Scanner::Batch scans
   }
   for (const std::shared_ptr<Scanner::Scan>& scan : scans) {
     ScanResult& result = scan->findings;
-    const bool is_notified = *is_failing || open_files.contains(scan->inode_number);
-    (is_notified ? result.has_notified_process : result.has_unmapping_process) = true;
+    if (*is_failing || open_files.contains(scan->inode_number)) {
+      result.has_notified_process = true;
+    } else {
+      result.unmapping_process_ids.insert(process_id);
+    }
   }
 }
 

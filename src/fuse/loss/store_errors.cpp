@@ -28,6 +28,7 @@ void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
     log_warning("stores to a mapping of inode {} are lost: {}", id.number, error.to_string());
     signaler_.add_file(id.number);
   }
+  count_writers(inode);
   inodes_with_lost_mappings_.insert(inode);
   record_loss(id, inode, {error.code == ENOSPC ? ENOSPC : EIO, /*includes_data=*/true});
 }
@@ -112,6 +113,7 @@ void StoreErrors::erase_inode(KernelInodeId inode) {
   inodes_with_lost_stores_.erase(inode);
   inodes_with_lost_mappings_.erase(inode);
   signaled_inodes_.erase(inode);
+  writers_.erase(inode);
   for (const EntryKind kind :
        {EntryKind::kLostStores, EntryKind::kNotifiedHandle, EntryKind::kLostChange}) {
     table_.get_record().erase_entries(kind, inode);

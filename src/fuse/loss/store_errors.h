@@ -70,10 +70,15 @@ class StoreErrors {
   // waiting. Returns when each process that can have stored gets an error or a signal, or else when
   // the readers get an error.
   Task<> check_notification(InodeId id, bool has_failing_close = false);
+  Task<LostStoreSignaler::ScanResult> find_writers(InodeId id) {
+    return signaler_.find_writers(id.number);
+  }
   // Precedes the error reply to a FLUSH of a file with has_lost_mapped_stores().
   Task<> record_failed_close(KernelInodeId inode, uint64_t file_handle, uint32_t thread_id);
   // For RELEASE. The loss is unnoticed if the callers of all failed FLUSHes can have missed it.
-  void record_release(KernelInodeId inode, uint64_t file_handle);
+  void record_release(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags = 0);
+  // Call it when the caller of a FLUSH ignores its result.
+  void record_unchecked_close(KernelInodeId inode, uint64_t file_handle);
   // Call it when a process is terminated for lost stores to `id`.
   void record_signal(InodeId id) { signaler_.record_signal(id.number); }
   // Makes check_notification() wait for no rejoin.
@@ -139,6 +144,13 @@ class StoreErrors {
     }
   };
 
+  // The descriptors with O_RDWR that were open at a loss of stores. Each mapping has one of them.
+  struct Writers {
+    uint32_t handle_limit = 0;
+    uint32_t unnotified_count = 0;  // Lowered by the RELEASE of one whose error a caller has got.
+  };
+
+  void count_writers(KernelInodeId inode);
   // Gives `tag` a value, unless it has one. `key` is that of its EntryKind::kMountTag.
   void initialize_tag(uint32_t& tag, uint64_t key);
   // `inode` is 0 if the kernel does not know `id`.
@@ -178,6 +190,8 @@ class StoreErrors {
   std::set<InodeId> unnoticed_losses_;  // Until their reads fail.
   // By inode and file handle. True if the caller of a failed FLUSH has noticed the loss.
   std::map<std::pair<KernelInodeId, uint64_t>, bool> failed_closes_;
+  // Without an entry, as after a restart, any of them can be unnotified.
+  std::map<KernelInodeId, Writers> writers_;
   bool is_stopping_ = false;
   LostStoreSignaler signaler_;
   LossReports reports_{table_};

@@ -1,7 +1,10 @@
 // The part of StoreErrors that fails the readers of a file whose writer learns nothing of its loss.
+#include <fcntl.h>
+
 #include "base/log.h"
 #include "fs/shared_memory/shared_memory_formats.h"
 #include "fuse/loss/store_errors.h"
+#include "fuse/protocol/file_handle.h"
 
 namespace rollfs {
 namespace {
@@ -9,6 +12,30 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // The lock of the inode can wait for an invalidation, and that for the caller's write-back.
 constexpr Duration kBlockingTimeout = 10s;
+
+// Is empty after an error.
+Task<Buffer> read_header(Filesystem& filesystem, InodeId id) {
+  const Result<BufferList> header = co_await filesystem.read(id, 0, kSharedMemoryHeaderSize);
+  co_return header ? concatenate_buffers(*header) : Buffer();
+}
+
+// True if `directory` has the SQLite log or the LMDB data file that belongs to the file `name`.
+Task<bool> has_database(Filesystem& filesystem, InodeId directory, std::string_view name) {
+  const std::optional<std::string> log_name = find_sqlite_log_name(name);
+  const std::optional<std::string> other_name = log_name ? log_name : find_lmdb_data_name(name);
+  if (!other_name) {
+    co_return false;
+  }
+  const Result<Entry> entry = co_await filesystem.lookup(directory, *other_name);
+  if (!entry) {
+    co_return false;
+  }
+  const InodeId id = entry->attributes.id;
+  const bool is_database =
+      log_name || decode_lmdb_meta_page((co_await read_header(filesystem, id)).get_span());
+  filesystem.drop_references(id, 1);
+  co_return is_database;
+}
 
 }  // namespace
 
@@ -20,17 +47,18 @@ void StoreErrors::record_unnoticed_loss(InodeId id) {
 
 Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
   const LostStoreSignaler::ScanResult scan = co_await signaler_.scan_file(id.number);
-  if (scan.is_complete && !scan.has_unmapping_process &&
+  const bool has_unmapping_process = !scan.unmapping_process_ids.empty();
+  if (scan.is_complete && !has_unmapping_process &&
       (scan.has_notified_process || has_failing_close)) {
     co_return;
   }
   log_warning("the writer of inode {} may not learn of its lost stores: {}", id.number,
-              !scan.is_complete            ? "the scan of /proc has timed out"
-              : scan.has_unmapping_process ? "a process without a descriptor is unmapping a file"
-                                           : "no process that maps it was found");
+              !scan.is_complete       ? "the scan of /proc has timed out"
+              : has_unmapping_process ? "a process without a descriptor is unmapping a file"
+                                      : "no process that maps it was found");
   record_unnoticed_loss(id);
   // sendfile() could read the page under write-back. No descriptor is opened before the rejoin.
-  if (scan.has_descriptor && filesystem_ == nullptr) {
+  if (scan.has_descriptor && !has_unmapping_process && filesystem_ == nullptr) {
     co_return;
   }
   for (Duration duration{0};
@@ -47,10 +75,40 @@ Task<> StoreErrors::record_failed_close(KernelInodeId inode, uint64_t file_handl
 }
 
 // A child process discards the errors of its inherited descriptors, so only the RELEASE decides.
-void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle) {
+void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags) {
   const auto close = failed_closes_.extract({inode, file_handle});
-  if (close && !close.mapped() && !check_descriptor(inode, file_handle)) {
+  if (close && !close.mapped()) {
+    record_unchecked_close(inode, file_handle);
+  }
+  if (const auto writers = writers_.find(inode);
+      writers != writers_.end() && writers->second.unnotified_count > 0 &&
+      (open_flags & O_ACCMODE) == O_RDWR &&
+      decode_file_handle(file_handle).serial_number < writers->second.handle_limit &&
+      ((close && close.mapped()) || check_descriptor(inode, file_handle))) {
+    --writers->second.unnotified_count;
+  }
+}
+
+// The process can have mapped the file through another descriptor, unless all those are notified.
+void StoreErrors::record_unchecked_close(KernelInodeId inode, uint64_t file_handle) {
+  const auto writers = writers_.find(inode);
+  if (!check_descriptor(inode, file_handle) &&
+      (writers == writers_.end() || writers->second.unnotified_count > 0)) {
     record_unnoticed_loss(table_.get_inode(inode).id);
+  }
+}
+
+// Each lost write-back calls this. The count of a loss must not replace that of an earlier one.
+void StoreErrors::count_writers(KernelInodeId inode) {
+  const KernelInode& state = table_.get_inode(inode);
+  const auto writers = writers_.find(inode);
+  const bool is_first_loss = writers == writers_.end() ? !has_lost_mapped_stores(inode)
+                                                       : writers->second.unnotified_count == 0;
+  if (is_first_loss && state.read_write_count > 0) {
+    writers_[inode] = {state.next_handle_number, state.read_write_count};
+  } else if (writers != writers_.end() &&
+             (is_first_loss || writers->second.handle_limit != state.next_handle_number)) {
+    writers_.erase(writers);
   }
 }
 
@@ -67,12 +125,18 @@ Task<Result<>> StoreErrors::block_reads(InodeId id) {
 
 // The header of a new file can be among the lost stores.
 Task<bool> StoreErrors::is_rebuilt_by_library(InodeId id) {
-  const std::vector<Name> names = table_.list_names(table_.find_inode(id));
-  if (std::ranges::any_of(names, is_shared_memory_name, &Name::text)) {
+  if (is_shared_memory_header((co_await read_header(*filesystem_, id)).get_span())) {
     co_return true;
   }
-  const Result<BufferList> header = co_await filesystem_->read(id, 0, kSharedMemoryHeaderSize);
-  co_return header&& is_shared_memory_header(concatenate_buffers(*header).get_span());
+  const std::vector<Name> names = table_.list_names(table_.find_inode(id));
+  for (const Name& name : names) {
+    if (const KernelInode& parent = table_.get_inode(name.parent);
+        (parent.has_reference || name.parent == FUSE_ROOT_ID) &&
+        co_await has_database(*filesystem_, parent.id, name.text)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 }  // namespace rollfs

@@ -12,6 +12,7 @@
 #include "fuse/caller/process_files.h"
 #include "fuse/caller/process_status.h"
 #include "fuse/caller/thread_status.h"
+#include "runtime/combinators.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -153,45 +154,66 @@ ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t devi
              : ProcessUse::kHarmless;
 }
 
-// Returns the files that are mapped by a process which makes direct reads.
-std::set<RecordNumber> scan_direct_readers(dev_t device) {
+// The files that a direct read can have lost data of, as far as a scan has excluded the others.
+struct InheritedScan {
+  size_t unlisted_process_count = 0;          // Those can map any file.
+  std::multiset<RecordNumber> suspect_files;  // Once for each process.
+};
+
+Task<> exclude_harmless_mappings(WorkerThreads& workers, pid_t process_id, dev_t device,
+                                 InheritedScan& scan) {
+  const std::vector<FileMapping> mappings = co_await call_on_worker(
+      workers,
+      std::bind_front(list_writable_mappings, fmt::format("/proc/{}", process_id), device));
   std::set<RecordNumber> numbers;
-  for (const pid_t process_id : list_processes()) {
-    for (const FileMapping& mapping :
-         list_writable_mappings(fmt::format("/proc/{}", process_id), device)) {
-      if (classify_process(process_id, 0, device, mapping.inode_number) ==
-          ProcessUse::kDirectReader) {
-        numbers.insert(mapping.inode_number);
-      }
+  std::ranges::transform(mappings, std::inserter(numbers, numbers.end()),
+                         &FileMapping::inode_number);
+  scan.suspect_files.insert(numbers.begin(), numbers.end());
+  --scan.unlisted_process_count;
+  for (const RecordNumber number : numbers) {
+    const ProcessUse use = co_await call_on_worker(
+        workers, std::bind_front(classify_process, process_id, 0, device, number));
+    if (use != ProcessUse::kDirectReader) {
+      scan.suspect_files.erase(scan.suspect_files.find(number));
     }
   }
-  return numbers;
+}
+
+// Each process has a task, so that a blocked one leaves only its own files suspect.
+Task<Result<>> scan_direct_readers(EventLoop& loop, WorkerThreads& workers, dev_t device,
+                                   InheritedScan& scan) {
+  TaskScope inspections(loop);
+  for (const pid_t process_id : list_processes()) {
+    ++scan.unlisted_process_count;
+    inspections.spawn(exclude_harmless_mappings(workers, process_id, device, scan));
+  }
+  co_await inspections.join();
+  co_return {};
 }
 
 }  // namespace
 
 void DroppedPageMonitor::check_inherited_files() {
-  constexpr Duration kScanTimeout = 25s;
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     if (const KernelInode& state = table_.get_inode(inode); state.read_write_count > 0) {
       inherited_files_[inode] = state.id;
     }
   }
   if (!inherited_files_.empty()) {
-    const TimePoint now = workers_.get_reactor().get_environment().loop.get_time();
-    tasks_.spawn(scan_inherited_files(now + kScanTimeout));
+    tasks_.spawn(scan_inherited_files());
   }
 }
 
-Task<> DroppedPageMonitor::scan_inherited_files(TimePoint deadline) {
-  const auto numbers = std::make_shared<std::set<RecordNumber>>();
-  const std::shared_ptr<WorkerThreads::Job> job = workers_.start_job(
-      [numbers, device = device_number_] { *numbers = scan_direct_readers(device); });
-  const bool is_complete = co_await job->wait_until(deadline);
+Task<> DroppedPageMonitor::scan_inherited_files() {
+  constexpr Duration kScanTimeout = 25s;
+  EventLoop& loop = workers_.get_reactor().get_environment().loop;
+  InheritedScan scan;
+  std::ignore = co_await run_with_timeout(
+      loop, kScanTimeout, scan_direct_readers(loop, workers_, device_number_, scan));
   for (const auto& [inode, id] : std::exchange(inherited_files_, {})) {
-    if (!is_complete) {
+    if (scan.unlisted_process_count > 0) {
       report_possible_loss(id, "the scan of /proc after a crash of the daemon has timed out");
-    } else if (numbers->contains(id.number)) {
+    } else if (scan.suspect_files.contains(id.number)) {
       report_possible_loss(id, "the daemon that watched them has crashed");
     }
   }

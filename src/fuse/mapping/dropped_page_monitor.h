@@ -82,7 +82,7 @@ class DroppedPageMonitor {
   [[nodiscard]] bool awaits_inherited_scan(KernelInodeId inode) const {
     return inherited_files_.contains(inode);
   }
-  Task<> scan_inherited_files(TimePoint deadline);
+  Task<> scan_inherited_files();
   void start_scan(KernelInodeId inode, const File& file);
   Task<> scan_processes(KernelInodeId inode, InodeId id, ReadCounters processes);
 

@@ -290,16 +290,20 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
     }
     const uint64_t version = file.version;
     CO_TRY(co_await filesystem_->pin_file(id));
-    if (CO_TRY(co_await filesystem_->is_immutable(id))) {
+    const bool is_sealed = CO_TRY(co_await filesystem_->is_immutable(id));
+    if (is_sealed && !co_await is_copy_of_unmapped_file(request)) {
       co_return make_error(EIO,
                            "a descriptor from before the rejoin could store to the sealed file");
     }
-    if (filesystem_->has_abandoned_transaction(id)) {
+    if (!is_sealed && filesystem_->has_abandoned_transaction(id)) {
       CO_TRY(co_await recover_shared_memory(inode));
       continue;
     }
     access.pinned_version_ = version;
     ++file.pinned_read_count;
+    if (is_sealed) {
+      co_return {};  // No store can reach these pages, since mmap() drops them.
+    }
     if (services_.get_wal_index_use(inode) == WalIndexUse::kWriting) {
       CO_TRY(co_await filesystem_->record_transaction(id));
     } else if (range.begin == 0 && services_.has_range_lock(inode)) {

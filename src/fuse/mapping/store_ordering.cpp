@@ -117,9 +117,7 @@ bool WritablePages::record_close(const Request& request) {
     return false;
   }
   services_.writer.record_departure(inode);
-  if (!services_.errors.check_descriptor(inode, file_handle)) {
-    services_.errors.record_unnoticed_loss(services_.table.get_inode(inode).id);
-  }
+  services_.errors.record_unchecked_close(inode, file_handle);
   return true;
 }
 
