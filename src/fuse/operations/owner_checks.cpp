@@ -63,7 +63,11 @@ Result<uint32_t> OwnerChecker::check_xattr_change(std::string_view name, const P
     return 0U;
   }
   // FUSE drops the SETATTR with which overlayfs clears the bit for its caller.
-  if (apply_thread_credentials(header_) && !RequestCaller(header_).may_keep_set_group_id(file)) {
+  // It sets the inherited ACL of a new file with the user of its caller and the group of the file.
+  const std::optional<fuse_in_header> thread = apply_thread_credentials(header_);
+  const bool is_inherited = thread && thread->uid == header_.uid && header_.gid == file.group_id &&
+                            (S_ISDIR(file.mode) || (file.mode & S_IXGRP) == 0);
+  if (thread && !is_inherited && !RequestCaller(header_).may_keep_set_group_id(file)) {
     return uint32_t{S_ISGID};
   }
   return get_forbidden_bits(file);

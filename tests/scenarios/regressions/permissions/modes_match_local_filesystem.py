@@ -1,7 +1,8 @@
 """Random calls of several users have the same results and modes as on tmpfs.
 
 Each call is made in a directory of the volume and in one of tmpfs, first directly and then through
-an overlay. An optional argument replaces the seeds.
+an overlay. Two further series have more kinds of calls: one through an overlay, without hard links,
+and one in which random nodes make each call and read the modes. Arguments replace the seeds.
 """
 
 import errno
@@ -26,6 +27,7 @@ NAMES = [f"{directory}/{name}" for directory in DIRECTORIES for name in "abc"]
 FILE_MODES = [0o600, 0o644, 0o660, 0o666, 0o2666, 0o2676, 0o4766, 0o6777]
 DIRECTORY_MODES = [0o755, 0o770, 0o777, 0o777, 0o1777, 0o1777, 0o2777, 0o3775]
 ACL_XATTR, CAPABILITY_XATTR = "system.posix_acl_access", "security.capability"
+DEFAULT_ACL_XATTR = "system.posix_acl_default"
 CAPABILITIES = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
 
 Call = Callable[[], object]
@@ -39,7 +41,12 @@ def use_file(path: str, flags: int, action: Callable[[int], object], mode: int =
         os.close(descriptor)
 
 
-def choose_call(generator: random.Random) -> tuple[str, Call]:
+def check_access(path: str, mask: int) -> None:
+    if not os.access(path, mask, effective_ids=True):
+        raise OSError(errno.EACCES, f"access with {mask=} is refused")
+
+
+def choose_call(generator: random.Random, has_all_calls: bool, has_links: bool) -> tuple[str, Call]:
     name, other_name = generator.sample(NAMES, 2)
     path = generator.choice([name] * 4 + DIRECTORIES)
     mode = generator.choice(DIRECTORY_MODES if path in DIRECTORIES else FILE_MODES)
@@ -64,6 +71,23 @@ def choose_call(generator: random.Random) -> tuple[str, Call]:
         f"unlink {name}": lambda: os.unlink(name),
         f"rename {name} {other_name}": lambda: os.rename(name, other_name),
     }
+    if has_all_calls:
+        mask, parent = generator.randint(1, 7), os.path.dirname(name)
+        calls |= {
+            f"access {path} {mask}": lambda: check_access(path, mask),
+            f"mkdir {name} {mode:o}": lambda: os.mkdir(name, mode),
+            f"mkfifo and unlink {name}": lambda: (os.mkfifo(name), os.unlink(name)),
+            f"rmdir {name}": lambda: os.rmdir(name),
+            f"setfacl -d {parent} {entries}": lambda: os.setxattr(parent, DEFAULT_ACL_XATTR, acl),
+            f"setfacl -k {parent}": lambda: os.setxattr(parent, DEFAULT_ACL_XATTR, acl[:4]),
+            f"getfattr {path}": lambda: os.getxattr(path, "user.note"),
+            f"setfattr -x {path}": lambda: os.removexattr(path, "user.note"),
+            f"fallocate {name}": lambda: use_file(
+                name, os.O_WRONLY, lambda file: os.posix_fallocate(file, 0, 9)
+            ),
+        }
+    if has_links:
+        calls[f"link {name} {other_name}"] = lambda: os.link(name, other_name)
     return generator.choice(list(calls.items()))
 
 
@@ -85,7 +109,7 @@ def describe_file(path: str) -> str:
     return f"{stat.S_IMODE(status.st_mode):o} {status.st_uid}:{status.st_gid} {names}"
 
 
-def run_call(root: str, user_id: int, call: Call) -> dict[str, str]:
+def run_call(root: str, observed_root: str, user_id: int, call: Call) -> dict[str, str]:
     os.chdir(root)
     os.setgroups(GROUPS_BY_USER[user_id])
     os.setegid(GROUPS_BY_USER[user_id][0])
@@ -97,28 +121,39 @@ def run_call(root: str, user_id: int, call: Call) -> dict[str, str]:
         result = errno.errorcode[error.errno]
     os.seteuid(0)
     os.setegid(0)
+    os.chdir(observed_root)
     state = {path: describe_file(path) for path in DIRECTORIES + NAMES}
     os.chdir("/")
     return {"result": result, **state}
 
 
-def has_same_results(parents: list[str], seed: int, uses_overlay: bool) -> bool:
+def has_same_results(
+    parents: list[str], seed: int, uses_overlay: bool, has_all_calls: bool
+) -> bool:
+    """`parents` has the directory in tmpfs, and then the mountpoint of each node."""
     with ExitStack() as stack:
         roots = []
-        for parent in parents:
-            root = f"{parent}/{seed}-{uses_overlay}"
+        directory_name = f"{seed}-{uses_overlay}-{has_all_calls}"
+        for parent in parents[:2]:
+            root = f"{parent}/{directory_name}"
             os.makedirs(f"{root}/lower")
             populate_directory(f"{root}/lower", random.Random(seed))
             roots.append(
                 stack.enter_context(mount_overlay(root)) if uses_overlay else f"{root}/lower"
             )
-        generator, previous = random.Random(seed), run_call(roots[0], 0, int)
+        roots += [f"{parent}/{directory_name}/lower" for parent in parents[2:]]
+        generator, previous = random.Random(seed), run_call(roots[0], roots[0], 0, int)
+        node_generator = random.Random(seed)
         for index in range(CALL_COUNT):
             user_id = generator.choice(list(GROUPS_BY_USER))
-            description, call = choose_call(generator)
-            expected, actual = (run_call(root, user_id, call) for root in roots)
+            description, call = choose_call(generator, has_all_calls, has_links=len(parents) > 2)
+            expected = run_call(roots[0], roots[0], user_id, call)
+            root, observed_root = node_generator.choices(roots[1:], k=2)
+            actual = run_call(root, observed_root, user_id, call)
             if expected != actual:
-                print(f"{seed=} {uses_overlay=} {index=} {user_id=}: {description}")
+                print(
+                    f"{seed=} {uses_overlay=} {has_all_calls=} {index=} {user_id=}: {description}"
+                )
                 for key in (key for key in expected if expected[key] != actual[key]):
                     print(
                         f"{key}: was={previous[key]} expected={expected[key]} actual={actual[key]}"
@@ -130,11 +165,16 @@ def has_same_results(parents: list[str], seed: int, uses_overlay: bool) -> bool:
 
 def main() -> int:
     os.umask(0)
-    with Cluster(1, arguments=["--acl"]) as cluster, tempfile.TemporaryDirectory() as reference:
+    with Cluster(2, arguments=["--acl"]) as cluster, tempfile.TemporaryDirectory() as reference:
         parents = [reference, cluster.get_path(0)]
         results = [
-            has_same_results(parents, seed, uses_overlay)
-            for uses_overlay in (False, True)
+            has_same_results(parents, seed, uses_overlay, has_all_calls)
+            for uses_overlay, has_all_calls in ((False, False), (True, False), (True, True))
+            for seed in SEEDS
+        ]
+        parents.append(cluster.get_path(1))
+        results += [
+            has_same_results(parents, seed, uses_overlay=False, has_all_calls=True)
             for seed in SEEDS
         ]
     print(f"runs that differ from tmpfs: expected=0 actual={results.count(False)}")
