@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 #include <map>
+#include <ranges>
 
 #include "base/parse.h"
 #include "fuse/caller/file_identity.h"
@@ -20,17 +21,33 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// A thread can have a descriptor table of its own. kcmp(2) returns 0 if it has not.
-std::vector<Path> list_file_links(const Path& directory, pid_t process_id) {
-  std::vector<Path> links = {directory / "cwd", directory / "exe"};
+// Returns 0 if two threads share their descriptor table, and -1 if one has exited.
+long compare_descriptor_tables(pid_t first_id, pid_t second_id) {
+  return ::syscall(SYS_kcmp, first_id, second_id, KCMP_FILES, 0, 0);
+}
+
+// Calls `predicate` with each link of a process to a file, until it returns true. Threads can have
+// descriptor tables of their own, and each table is read through one thread that outlives that.
+bool find_file_link(const Path& directory, pid_t process_id,
+                    const std::function<bool(const Path&)>& predicate) {
+  if (predicate(directory / "cwd") || predicate(directory / "exe")) {
+    return true;
+  }
+  std::vector<pid_t> scanned_ids;
   for (const Path& task : list_proc_directory(directory / "task")) {
     const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
-    if (thread_id == process_id ||
-        ::syscall(SYS_kcmp, process_id, thread_id, KCMP_FILES, 0, 0) > 0) {
-      std::ranges::move(list_proc_directory(task / "fd"), std::back_inserter(links));
+    if ((thread_id != process_id && compare_descriptor_tables(process_id, thread_id) <= 0) ||
+        std::ranges::any_of(std::views::reverse(scanned_ids), [&](pid_t scanned_id) {
+          return compare_descriptor_tables(scanned_id, thread_id) == 0;
+        })) {
+      continue;
     }
+    if (std::ranges::any_of(list_proc_directory(task / "fd"), predicate)) {
+      return true;
+    }
+    scanned_ids.push_back(thread_id);
   }
-  return links;
+  return false;
 }
 
 // MountWorker has descriptors of the files in use.
@@ -60,7 +77,7 @@ bool has_writable_mapping(pid_t process_id, dev_t device, RecordNumber inode_num
 std::vector<ProcessFileUse> scan_links(const Path& directory, pid_t process_id, dev_t device,
                                        const std::set<RecordNumber>& inode_numbers) {
   std::vector<ProcessFileUse> uses;
-  for (const Path& link : list_file_links(directory, process_id)) {
+  find_file_link(directory, process_id, [&](const Path& link) {
     const CachedStatus status = identify_file(link, device);
     if (status.device == device && inode_numbers.contains(status.inode_number)) {
       std::error_code error;
@@ -70,7 +87,8 @@ std::vector<ProcessFileUse> scan_links(const Path& directory, pid_t process_id, 
                       .size = status.size,
                       .link = link});
     }
-  }
+    return false;
+  });
   return uses;
 }
 
@@ -140,7 +158,7 @@ bool has_open_description(pid_t process_id, dev_t device, const std::set<InodeId
   const auto is_target_mapping = [&](const FileMapping& mapping) {
     return std::ranges::count(files, mapping.inode_number, &InodeId::number) > 0;
   };
-  return (std::ranges::any_of(list_file_links(directory, process_id), is_target_link) ||
+  return (find_file_link(directory, process_id, is_target_link) ||
           std::ranges::any_of(list_file_mappings(directory, device), is_target_mapping)) &&
          !is_mount_worker(directory);
 }
