@@ -165,7 +165,10 @@ list_unexplained_errors() {
     "${reports[@]}"
 }
 
-start_cluster "$node_count" --binary "$old_rollfs"
+# The rollback and the conversion need disk format 1, which is the only one before 1.3.0.
+format_options=()
+[[ $("$old_rollfs" mkfs --help) != *--format* ]] || format_options=(--format 1)
+start_cluster "$node_count" --binary "$old_rollfs" "${format_options[@]}"
 install_binary
 print_progress "copying the tree"
 create_tree
