@@ -8,8 +8,7 @@
 crash.
 
 **Fix:** The supervisor has a log thread too. A forked daemon starts its own, with a new sink, since its parent's thread
-may hold the old one. If that thread is blocked in `syslog` at the fork, the new daemon's messages are lost until its
-next restart or upgrade.
+may hold the old one. A thread that was blocked in `syslog` at the fork [still silenced the new daemon](blocked_syslog_silences_restarted_daemon.md).
 
 **Cost:** One thread.
 

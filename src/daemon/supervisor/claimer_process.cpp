@@ -2,7 +2,6 @@
 
 #include <sys/prctl.h>
 #include <sys/wait.h>
-#include <syslog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -124,7 +123,6 @@ Result<> ClaimerProcess::run_child(pid_t supervisor_id) {
   if (::getppid() != supervisor_id) {
     return {};
   }
-  ::closelog();  // syslog() would otherwise write to the next user of its descriptor.
   ::dup2(state_descriptor_, kChildStateDescriptor);
   ::closefrom(kChildStateDescriptor + 1);  // /dev/fuse must end with the supervisor.
   start_log_thread();
