@@ -5,6 +5,7 @@
 #include "membership/fencing.h"
 #include "membership/read_superblock.h"
 #include "membership/volume_state.h"
+#include "node/admin/disk_copy.h"
 
 namespace rollfs {
 namespace {
@@ -21,7 +22,8 @@ Task<Result<>> check_unused(Environment environment, BlockDevice& disk) {
       co_return make_error(EBUSY, "volume {:x} is in use; unmount it on every node first",
                            superblock->volume_id);
     }
-    co_return {};
+    // With the reservation of the check, a mount would take a copy for the original.
+    co_return co_await refuse_copy(environment, disk, *superblock);
   }
   if (superblock.error().code != EMEDIUMTYPE) {
     co_return Failure(superblock.error());
