@@ -302,6 +302,25 @@ TEST_F(SnapshotRetentionTest, RemovalsOnAFullVolumeLeaveSpaceForADestruction) {
   EXPECT_OK(get_node(2).write_file("/new", generate_data(10 * kMiB, 2)));
 }
 
+TEST_F(SnapshotRetentionTest, ZeroedRangeThatLosesItsSpaceToAnotherCallGivesEnospc) {
+  constexpr uint64_t kSize = 16 * kMiB;
+  start_cluster({.disk = {.size = 64 * kMiB}});
+  create_written_file("/file", kSize, 1);
+  const InodeId file = require_value(get_node(0).open_file("/file"));
+  create_snapshot("first");
+  const InodeId filler = require_value(get_node(1).create_file("/filler"));
+  const uint64_t filler_size = (get_free_space(0).block_count * kBlockSize) - (kSize / 2);
+  // Both calls pass their check of the free space.
+  PendingCall filling(get_node(1), get_node(1).get_mount().change_range(
+                                       filler, {.size = filler_size, .allocates_space = true}));
+  EXPECT_EQ(get_error_code(
+                change_range(file, {.size = kSize, .allocates_space = true, .zeroes_data = true})),
+            ENOSPC);
+  std::ignore = filling.wait_for_result();
+  ASSERT_GT(probes_.get_count("fs.retained_range_zeroed"), 0);
+  EXPECT_LT(require_value(get_node(0).get_attributes("/file")).allocated_size, kSize);
+}
+
 TEST_F(SnapshotRetentionTest, ChangesWithoutFreeRecordsFailUntilADestruction) {
   start_cluster({.disk = {.size = 64 * kMiB}});
   create_files("/files", 2500);

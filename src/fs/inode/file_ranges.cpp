@@ -62,6 +62,20 @@ Task<Result<Extents>> load_overlapping_extents(ExtentTree& tree, uint64_t begin,
   co_return extents;
 }
 
+// Other calls can take the space for the replacements of the blocks that a snapshot retains.
+Task<Result<>> check_allocation(Inode& inode, uint64_t offset, uint64_t end_offset) {
+  const uint64_t begin = offset / kBlockSize;
+  const uint64_t end = divide_rounding_up(end_offset, kBlockSize);
+  CO_TRY(co_await inode.extents.load(begin, end));
+  const InodeFields& fields = inode.get_fields();
+  if (inspect_blocks(inode.extents, begin, end).hole_count > 0 ||
+      (fields.has_unfinished_hole() &&
+       inode.has_retained_block(fields.hole_begin, fields.hole_end))) {
+    co_return make_error(ENOSPC);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<LockedInode>> FileData::lock_with_exact_extents(InodeId id) {
@@ -159,6 +173,9 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   }
 
   co_await try_finish_truncation(*inode, std::move(overwrite));
+  const Result<> allocation = change.allocates_space && change.zeroes_data
+                                  ? co_await check_allocation(*inode, change.offset, end)
+                                  : Result<>();
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (!deferred_writes_.try_defer_data(inode, {change.offset, old_size}) || size_change ||
       cache_.is_over_capacity()) {
@@ -170,7 +187,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   if (size_change) {
     co_await get_sizes().publish_change(std::move(*size_change));
   }
-  co_return {};
+  co_return allocation;
 }
 
 // Gives the holes of the range unwritten extents, for up to `preallocation.max_hold_time`. Like
