@@ -13,9 +13,11 @@ After that, one stays unnamed only with proof of a name: its frozen last parent 
 That left a file without its lost link if it changed during all three counts, as a log does. A file that has had too few names in every count is now counted up to 16 times, and then gets a name in `lost+found`.
 A healthy link that moves is missed by one count in three or fewer, so hardly by all.
 
-One case remains. If the file's other link keeps moving between directories, a count can double it. The lost link then stays lost, and the repair succeeds. Failing instead would let
-[one healthy link that keeps moving](online_repair_links_healthy_files.md) block every repair. An exact count would have to stop all renames while it lists all directories.
+A count could still double a link that kept moving, which hid the lost one. Failing instead would have let [one healthy link that keeps moving](online_repair_links_healthy_files.md) block every repair.
+The earlier guess was that an exact count has to stop all renames. It has to stop only those of one file: the recounts record its directories, and `has_all_names` locks those and its last parent together.
+That count can be too low, but never too high. A file with several links is now recounted until it gives that proof, and otherwise gets a name in `lost+found`.
+Holding the inode's lock during a count was rejected, since a rename waits for it with its directories locked.
 
-**Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change, or 15 if one has lost a link (counted). Ordinary calls are unchanged.
+**Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change, or 15 if one has lost a link (counted). Calls in the directories of such a file wait while those are listed.
 
-**Test.** `tests/scenarios/regressions/damage/online_repair_leaves_file_nameless.py` and `ConcurrentRepairTest.NamesFilesWhoseOtherLinkMovesAndDisappears` and `.RestoresTheLinkOfAFileThatKeepsChanging`.
+**Test.** `tests/scenarios/regressions/damage/online_repair_leaves_file_nameless.py` and `ConcurrentRepairTest.NamesFilesWhoseOtherLinkMovesAndDisappears`, `.RestoresTheLinkOfAFileThatKeepsChanging`, `.RestoresTheLinkOfAFileWhoseOtherLinkKeepsMoving` and `.AddsNoNameForHealthyLinksThatKeepMoving`.

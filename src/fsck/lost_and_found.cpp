@@ -79,6 +79,7 @@ Task<Result<InodeId>> find_or_add_directory(RepairContext& context, RepairAlloca
   }
   const InodeId id{record.first, static_cast<uint32_t>(context.random.generate_integer())};
   context.add_new_directory(id, "created the directory");
+  context.created_directory = id.number;
   add_entry(context, kRootInode, make_unused_name(entries, name), id);
   co_return id;
 }

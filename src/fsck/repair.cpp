@@ -86,9 +86,11 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
   CO_TRY(co_await access.acquire(report));
   BlockDevice& volume_disk = access.get_volume_disk();
   bool has_damaged_log = false;
+  DamageList damage_list;
   {
     RepairContext context(environment, volume_disk, superblock, handle_progress, report);
     has_damaged_log = CO_TRY(co_await salvage_logs(context, access));
+    damage_list = CO_TRY(co_await read_file_damage(context));
   }
   CO_TRY(co_await access.quarantine_ranges({}, report));
 
@@ -105,6 +107,7 @@ Task<Result<RepairReport>> repair_volume(Environment environment, BlockDevice& d
     for (bool is_rebuilt = false; !is_rebuilt; erases_stale_inodes = false) {
       RepairContext context(environment, volume_disk, superblock, handle_progress, report);
       context.withheld_ranges = access.get_view().quarantine.withheld_ranges;
+      context.damage_list = damage_list;
       is_rebuilt = CO_TRY(co_await rebuild_metadata(context, erases_stale_inodes));
       CO_TRY(co_await access.quarantine_ranges({}, report));
     }

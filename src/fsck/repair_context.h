@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "format/damage_list.h"
 #include "format/directory.h"
 #include "format/slot.h"
 #include "fsck/check_context.h"
@@ -74,6 +75,7 @@ struct RepairContext : CheckContext {
   std::map<RecordNumber, DirectoryLink> links;
   std::map<RecordNumber, std::string> file_paths;  // Of damaged files.
   std::map<RecordNumber, InodeRewrite> rewrites;
+  RecordNumber created_directory = 0;                   // A new lost+found.
   std::vector<InodeId> unreachable_inodes;              // They go to lost+found.
   boost::icl::interval_set<BlockNumber> unused_blocks;  // According to the stored slot tables.
   // They map blocks that the volume records as unused, which other files may have overwritten.
@@ -83,6 +85,7 @@ struct RepairContext : CheckContext {
   std::map<RecordNumber, RecordHistory> histories;  // Of `origins`.
   std::vector<SlotEntry> retention_entries;
   std::optional<Bytes> new_snapshot_table;  // Replaces one that is lost.
+  DamageList damage_list;                   // The entries that the repair keeps.
   Epoch first_complete_epoch = 0;           // See DeadListIndex.
 };
 

@@ -22,6 +22,8 @@ Task<Result<>> scan_records(RepairContext& context);
 Task<Result<>> recover_system_record(RepairContext& context);
 Task<Result<>> salvage_snapshot_table(RepairContext& context);
 Task<Result<>> erase_system_files(RepairContext& context);
+// Returns the listed damage that no repair can undo, which is that of the content of files.
+Task<Result<DamageList>> read_file_damage(const CheckContext& context);
 // A step of scan_records(): claims the blocks of one inode, and notes its corrections.
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode);
 
@@ -43,7 +45,7 @@ Task<Result<>> protect_snapshots(RepairContext& context);
 // in unclaimed units. The write of the inode record switches from the old metadata to the new.
 Task<Result<>> rewrite_inodes(RepairContext& context);
 
-// Writes new dead lists from `context.retention_entries`.
+// Writes new dead lists from `context.retention_entries`, and `context.damage_list`.
 Task<Result<>> rebuild_dead_lists(RepairContext& context);
 
 // Writes a new quota table from `context.quota_usage`.

@@ -83,6 +83,23 @@ class DeadListWriter {
                                   index_blocks);
   }
 
+  // On a full volume, only the next scrub lists the damage.
+  Task<Result<>> write_damage_list() {
+    std::erase_if(context_.damage_list, [this](const DamageEntry& entry) {
+      const InodeSummary* inode = context_.find_inode(entry.inode.number);
+      return inode == nullptr || inode->generation != entry.inode.generation ||
+             context_.directories.contains(entry.inode.number);
+    });
+    if (context_.damage_list.empty()) {
+      co_return {};
+    }
+    Bytes bytes = encode_damage_list(context_.damage_list);
+    if (Result<std::vector<BlockNumber>> blocks = allocate_file(bytes.size())) {
+      CO_TRY(co_await write_file(SystemFile::kDamageList, std::move(bytes), std::move(*blocks)));
+    }
+    co_return {};
+  }
+
   // The allocator needs unchanged claims until then.
   void claim_units() {
     for (const auto& [kind, unit] : units_) {
@@ -200,18 +217,28 @@ Task<Result<>> protect_snapshots(RepairContext& context) {
 }
 
 Task<Result<>> rebuild_dead_lists(RepairContext& context) {
-  if (context.snapshots.current_epoch == 0) {
-    co_return {};
+  std::vector<std::string> names;
+  names.reserve(context.snapshot_names.size());
+  for (const auto& [epoch, name] : context.snapshot_names) {
+    names.push_back(name);
   }
   for (const auto& [number, rewrite] : context.rewrites) {
-    if (rewrite.new_fields && !context.snapshots.epochs.empty()) {
-      context.add_action("{}: its inode is new, so it is unreadable in any snapshot",
-                         context.describe_inode(number));
-      context.first_complete_epoch = context.snapshots.current_epoch;
+    if (!rewrite.new_fields || context.snapshots.epochs.empty()) {
+      continue;
+    }
+    context.first_complete_epoch = context.snapshots.current_epoch;
+    // The lost inode had the only link to its copies, and nothing else tells its age.
+    if (number != context.created_directory) {
+      context.add_action(
+          "{}: its inode is new, so it is unreadable in those of the snapshots '{}' that have it",
+          context.describe_inode(number), fmt::join(names, "', '"));
     }
   }
   DeadListWriter writer(context, std::move(context.retention_entries));
-  CO_TRY(co_await writer.write_files());
+  if (context.snapshots.current_epoch > 0) {
+    CO_TRY(co_await writer.write_files());
+  }
+  CO_TRY(co_await writer.write_damage_list());
   writer.claim_units();
   co_return {};
 }

@@ -94,6 +94,19 @@ Task<Result<Bytes>> read_intact_file(const CheckContext& context, SystemFile nam
   co_return Bytes();
 }
 
+Task<Result<DamageList>> read_file_damage(const CheckContext& context) {
+  const Bytes bytes = CO_TRY(co_await read_intact_file(context, SystemFile::kDamageList));
+  DamageList entries = decode_damage_list(bytes).value_or(DamageList());
+  std::erase_if(entries, [](const DamageEntry& entry) {
+    return entry.inode.number == 0 || entry.version == 0 ||
+           entry.version == DamageEntry::kUnfinishedRepair;
+  });
+  for (DamageEntry& entry : entries) {
+    entry.version = 1;  // A node checks it again, and drops what the repair has corrected.
+  }
+  co_return entries;
+}
+
 Task<Result<>> erase_system_files(RepairContext& context) {
   const Result<Metadata> sector = co_await read_system_sector(context);
   if (sector == Metadata()) {

@@ -85,6 +85,25 @@ TEST_F(OnlineRepairTest, WrongLastParentAddsNoName) {
   EXPECT_EQ(count_renamed_files(1, "/directory", 1), 1);
 }
 
+TEST_F(OnlineRepairTest, OfflineRepairKeepsOnlyTheDamagedDataInTheList) {
+  start_cluster();
+  const InodeId directory = create_directory_with_files("/directory", 1);
+  const InodeId file = write_and_open("/file", generate_data(kBlockSize, 1));
+  ASSERT_OK(cluster_->stop_all_nodes());
+  flip_bit(find_data_offset(file, 0));
+  flip_bit(get_bucket_offset(directory) + kEnvelopeSize);
+  ASSERT_OK(cluster_->start_all_nodes());
+  run_scrub(0);
+  ASSERT_EQ(list_damaged_paths(1).size(), 2);
+  ASSERT_OK(cluster_->stop_all_nodes());
+  SimulatedProcess& tool = cluster_->get_tool_process();
+  const auto device = get_disk().open_device(tool);
+  ASSERT_OK(cluster_->get_simulator().run_task(
+      tool, repair_volume(tool.get_environment(), *device, {}, {})));
+  ASSERT_OK(cluster_->start_all_nodes());
+  EXPECT_THAT(list_damaged_paths(1), ElementsAre("/file"));
+}
+
 class ConcurrentRepairTest : public OnlineRepairTest, public testing::WithParamInterface<uint64_t> {
  protected:
   static constexpr size_t kLinkedFileCount = 8;
@@ -106,8 +125,8 @@ class ConcurrentRepairTest : public OnlineRepairTest, public testing::WithParamI
   }
 
   // Each link alternates between two directories.
-  void move_links_until_rebuilt() {
-    for (size_t step = 0; probes_.get_count("fs.directory_rebuilt") == 0; ++step) {
+  void move_links_until(const std::function<bool()>& condition) {
+    for (size_t step = 0; !condition(); ++step) {
       ASSERT_LT(step, 100'000);
       const size_t index = step % kLinkedFileCount;
       const bool is_returning = step / kLinkedFileCount % 2 == 1;
@@ -115,6 +134,10 @@ class ConcurrentRepairTest : public OnlineRepairTest, public testing::WithParamI
           fmt::format("/{}/{}", is_returning ? index : kLinkDirectoryCount - 1 - index, index);
       ASSERT_OK(get_node(0).rename_file(std::exchange(link_paths_[index], path), path));
     }
+  }
+
+  void move_links_until_rebuilt() {
+    move_links_until([this] { return probes_.get_count("fs.directory_rebuilt") > 0; });
   }
 
   std::vector<std::string> link_paths_;
@@ -183,6 +206,28 @@ TEST_P(ConcurrentRepairTest, RestoresTheLinkOfAFileThatKeepsChanging) {
   wait_for_scrub(2);
   EXPECT_EQ(list_names("/lost+found").size(), kLinkedFileCount);
   expects_clean_volume_ = false;
+}
+
+// A count that doubles the moving link has as many names as links.
+TEST_P(ConcurrentRepairTest, RestoresTheLinkOfAFileWhoseOtherLinkKeepsMoving) {
+  start_cluster({.seed = GetParam()});
+  const InodeId archive = create_linked_files();
+  flip_bit(get_bucket_offset(archive) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  move_links_until([&] { return read_state(2).phase != ScrubPhase::kRunning; });
+  EXPECT_EQ(list_names("/lost+found").size(), kLinkedFileCount);
+  expects_clean_volume_ = false;
+}
+
+TEST_P(ConcurrentRepairTest, AddsNoNameForHealthyLinksThatKeepMoving) {
+  start_cluster({.seed = GetParam()});
+  const InodeId damaged = create_directory_with_files("/damaged", 5);
+  create_linked_files();
+  flip_bit(get_bucket_offset(damaged) + kEnvelopeSize);
+  ASSERT_OK(start_scrub(2, {.repairs = true}));
+  move_links_until([&] { return read_state(2).phase != ScrubPhase::kRunning; });
+  EXPECT_THAT(list_names("/"), testing::Not(testing::Contains("lost+found")));
+  expect_only_leaks();
 }
 
 TEST_P(ConcurrentRepairTest, LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves) {

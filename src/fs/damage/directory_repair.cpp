@@ -13,7 +13,7 @@ namespace {
 
 // A file that keeps changing never gets an exact count of its names.
 constexpr int kMaxRecountCount = 2;
-// One count can miss a name that moves. A file that lacks one in this many more has lost it.
+// One count can miss the directory of a name that moves. After this many, the name counts as lost.
 constexpr int kMaxIncompleteRecountCount = 15;
 
 class DirectoryRebuilder {
@@ -355,6 +355,7 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   if (services.volume.superblock.is_converting) {
     co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
   }
+  ParentSets parents;  // Of the candidates that have needed another count.
   std::optional<NameCounter> counter(std::in_place, services, id);
   CO_TRY(co_await counter->scan_records(is_cancelled));
   CO_TRY(co_await counter->count_names(is_cancelled));
@@ -364,15 +365,11 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   CO_TRY(co_await counter->count_names(is_never_cancelled));
   CO_TRY(co_await counter->find_changed_links(is_cancelled));  // Follows the last counted name.
   std::set<InodeId> candidates = counter->list_candidates();
-  std::set<InodeId> incomplete_files = candidates;  // Each count has had too few of their names.
   std::set<InodeId> repaired_directories;
   for (int recount_count = 0;; ++recount_count) {
     const bool is_last_count = recount_count >= kMaxRecountCount;
-    std::erase_if(incomplete_files, [&](InodeId file) {
-      return counter->get_name_count(file) >= counter->get_link_count(file);
-    });
     if (recount_count == kMaxIncompleteRecountCount) {
-      for (const InodeId file : std::exchange(incomplete_files, {})) {
+      for (const InodeId file : candidates) {
         counter->add_suspect(file);
       }
     }
@@ -383,7 +380,12 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
       return counter->get_name_count(file) <= counter->get_link_count(file);
     });
     if (is_last_count) {
-      std::erase_if(candidates, [&](InodeId file) { return !incomplete_files.contains(file); });
+      for (const InodeId file : std::set(candidates)) {
+        if (recount_count == kMaxIncompleteRecountCount ||
+            CO_TRY(co_await has_all_names(services, file, parents[file]))) {
+          candidates.erase(file);
+        }
+      }
       for (const InodeId file : std::exchange(unconfirmed, {})) {
         CO_TRY(co_await add_missing_links(services, *counter, file));
       }
@@ -393,6 +395,10 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
     }
     count_probe("fs.names_recounted");
     counter.emplace(services);
+    for (const InodeId file : candidates) {
+      parents.try_emplace(file);
+    }
+    counter->collect_parents(parents);
     CO_TRY(co_await counter->scan_records(is_cancelled));
     CO_TRY(co_await counter->count_names(is_cancelled));
   }

@@ -142,6 +142,9 @@ Task<Result<>> NameCounter::count_directory(InodeId directory) {
   }
   for (const auto& [id, is_directory] : *entries) {
     add_entry(id, is_directory);
+    if (parents_ != nullptr && parents_->contains(id)) {
+      parents_->at(id).insert(directory);
+    }
   }
   co_return {};
 }

@@ -10,6 +10,9 @@ inline RecordNumber get_parent_number(const InodeFields& fields) {
   return S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
 }
 
+// The directories in which each inode has had a name.
+using ParentSets = std::map<InodeId, std::set<InodeId>>;
+
 // The count of an inode is exact only if none of its names changes meanwhile.
 class NameCounter {
  public:
@@ -27,6 +30,8 @@ class NameCounter {
   // name that was counted twice hides a lost one.
   Task<Result<>> find_changed_links(const bool& is_cancelled);
   void add_entry(InodeId id, bool is_directory);
+  // Makes count_names() add to the existing elements of `parents`, which must outlive this object.
+  void collect_parents(ParentSets& parents) { parents_ = &parents; }
   // For an inode that may have lost a name, whatever its count.
   void add_suspect(InodeId id) { suspects_.insert(id); }
 
@@ -83,6 +88,7 @@ class NameCounter {
   std::map<RecordNumber, InodeId> damaged_directories_;
   std::set<InodeId> suspects_;
   std::set<InodeId> changed_inodes_;
+  ParentSets* parents_ = nullptr;
   bool has_hard_links_ = false;
 };
 

@@ -198,7 +198,7 @@ class NameRecovery {
     } else if (is_in_last_parent || ((name_count > 0 || has_moved) &&
                                      fields.link_count >= counter_.get_link_count(id))) {
       // A file that had a name still has one unless its link count has fallen.
-      if (name_count < fields.link_count) {
+      if (fields.link_count > 1) {
         undecided_inodes_.insert(id);
       }
       co_return std::nullopt;
@@ -306,7 +306,60 @@ class NameRecovery {
   std::vector<UnnamedInode> unnamed_inodes_;              // They go to lost+found.
 };
 
+// Counts no name in a directory that is freed or damaged, which can only cause another count.
+Task<Result<>> lock_and_count_names(const NamespaceServices& services, InodeId parent, InodeId id,
+                                    std::vector<LockedDirectory>& directories,
+                                    uint32_t& name_count) {
+  directories.push_back(CO_TRY(co_await services.directories.lock(parent, LockMode::kExclusive)));
+  services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, parent.number));
+  const std::function<bool(const Bucket&)> count_entries = [&](const Bucket& bucket) {
+    name_count += std::ranges::count(bucket.get_entries(), id, &BucketEntry::inode);
+    return true;
+  };
+  if (!directories.back()->get_fields().is_removed) {
+    CO_TRY(co_await services.directories.visit_buckets(directories.back(), 0, count_entries));
+  }
+  co_return {};
+}
+
+Result<> require_absence_or_damage(const Error& error) {
+  return error.code == ESTALE || error.code == ENOTDIR ? Result<>() : require_damage(error);
+}
+
 }  // namespace
+
+Task<Result<bool>> has_all_names(const NamespaceServices& services, InodeId id,
+                                 std::set<InodeId>& parents) {
+  const Result<InodeFields> earlier = co_await services.inodes.read_fields(id);
+  if (!earlier) {
+    CO_TRY(require_absence_or_damage(earlier.error()));
+    co_return true;
+  }
+  if (const Result<InodeId> parent = co_await services.inodes.identify_inode(earlier->last_parent);
+      parent && *parent != id) {
+    parents.insert(*parent);
+  }
+  std::vector<LockedDirectory> directories;
+  uint32_t name_count = 0;
+  for (const InodeId parent : parents) {
+    if (const Result<> result =
+            co_await lock_and_count_names(services, parent, id, directories, name_count);
+        !result) {
+      CO_TRY(require_absence_or_damage(result.error()));
+    }
+  }
+  const Result<InodeFields> fields = co_await services.inodes.read_fields(id);
+  if (!fields) {
+    CO_TRY(require_absence_or_damage(fields.error()));
+    co_return true;
+  }
+  // A name that is newer than this call still exists, unless a link has been removed.
+  if (fields->last_parent != earlier->last_parent && !fields->has_removed_link &&
+      std::ranges::count(parents, fields->last_parent, &InodeId::number) == 0) {
+    ++name_count;
+  }
+  co_return name_count >= fields->link_count;
+}
 
 Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
                                               const NameCounter& counter,

@@ -11,12 +11,17 @@ namespace rollfs {
 // of the damaged directories of `counter` to their repair. May be repeated after an interruption.
 //
 // Returns the candidates that need another count, since they have changed during this one. With
-// `is_last_count` it names each of those unless that provably has a name, and returns only the
-// others with too few names.
+// `is_last_count` it names each of those unless that provably has a name, and returns the
+// others with several links.
 Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
                                               const NameCounter& counter,
                                               std::set<InodeId> candidates,
                                               std::set<InodeId> repaired_directories,
                                               bool is_last_count);
+
+// Returns true if the file `id` provably has a name for each link, or needs none. Counts its names
+// in `parents` while all those are locked, so a name that moves counts once. Adds the last parent.
+Task<Result<bool>> has_all_names(const NamespaceServices& services, InodeId id,
+                                 std::set<InodeId>& parents);
 
 }  // namespace rollfs
