@@ -18,6 +18,6 @@ One lock for the whole volume was rejected, since a running `open` with `O_CREAT
 A tester, a model, found a fault in the first version: the `open` of a killed process kept waiting, so its node could not unmount cleanly and lost its held seals. The wait now ends with its call.
 
 **Cost:** A running command, such as `snapshot destroy --wait`, delays a freeze and can make it fail at its timeout. The `open` of an existing, unsealed file in a marked directory for writing
-takes one more lock (counted). A node whose daemon ends during a freeze leaves its held files unsealed. The reclaim of orphans still continues.
+takes one more lock (counted). A node whose daemon ends during a freeze leaves its held files unsealed.
 
 **Test:** `regressions/backup/commands_wait_for_thaw.py`, `commands_change_frozen_volume.py`, `open_overtakes_held_seal.py` and `killed_open_blocks_frozen_unmount.py`.

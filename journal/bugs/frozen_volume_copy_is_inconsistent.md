@@ -9,7 +9,7 @@
 **Fix:** During a freeze, a page READ waits for the thaw if a process of its node has a writable shared mapping of the file. Holding the write-backs instead
 would have blocked `read` on every node. A failing `thaw` would have broken the backups that take an instant snapshot.
 
-The reclaim of orphans still continues, so the documents still require a copy from one instant.
+The reclaim of orphans was [stopped later](background_work_changes_frozen_volume.md).
 
 **Cost:** Loads from such a file wait too, since a READ does not show which access caused it. So does `mmap` of it on that node, but [not `sendfile`](freeze_blocks_sendfile.md). In a freeze, each
 page READ of a file that is open with `O_RDWR` scans all processes (counted).

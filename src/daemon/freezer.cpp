@@ -73,6 +73,9 @@ Task<> Freezer::prepare_incarnation() {
   co_await follow_coordinator();
   if (Incarnation* incarnation = node_.find_incarnation()) {
     incarnation->get_filesystem().resume_held_seals();
+    if (is_flushed_) {
+      std::ignore = co_await incarnation->get_filesystem().suspend_background_changes();
+    }
   }
 }
 
@@ -204,11 +207,21 @@ Task<> Freezer::flush_changes() {
   do {
     co_await session_.drain_changes();
     write_back_count_ = statistics.get_write_back_count();
-    while (!co_await node_.flush_data()) {  // The node is rejoining.
+    while (!co_await flush_filesystem()) {  // The node is rejoining.
       co_await sleep_for(loop_, kFlushRetryDelay);
     }
   } while (write_back_count_ != statistics.get_write_back_count());
   is_flushed_ = true;
+}
+
+// The first flush can need the space that the background changes free.
+Task<Result<>> Freezer::flush_filesystem() {
+  CO_TRY(co_await node_.flush_data());
+  if (node_.get_status().state == NodeState::kLeaving) {
+    co_return {};
+  }
+  CO_TRY(co_await node_.run_with_filesystem(&ClusterFilesystem::suspend_background_changes));
+  co_return co_await node_.flush_data();
 }
 
 Task<> Freezer::expire_freeze() {
@@ -231,6 +244,9 @@ void Freezer::update_policy() {
   incarnation->get_filesystem().get_snapshots().set_maintenance_enabled(
       !is_active() && thawed_policy_ == ChangePolicy::kStart);
   incarnation->get_filesystem().set_seals_held(must_wait, held_seal_files_);
+  if (!is_active()) {
+    incarnation->get_filesystem().resume_background_changes();
+  }
   if (must_wait) {
     thaw_wait_.emplace(incarnation->get_locks().get_wait_ledger().add_remote_wait());
   }

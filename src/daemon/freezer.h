@@ -36,6 +36,7 @@ class Freezer {
   void cancel_freeze();
   void end_freeze();
   Task<> flush_changes();
+  Task<Result<>> flush_filesystem();
   Task<> expire_freeze();
   void update_policy();
 

@@ -139,6 +139,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   Task<Result<>> stop() override {
     is_running_ = false;
     quota_service_.stop();
+    resume_background_changes();
     seals_.set_held(false);
     co_await seals_.wait_for_seals();
     snapshots_.stop();
@@ -186,6 +187,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
     seals_.set_held(is_held);
   }
   void resume_held_seals() override { seals_.resume_held_seals(); }
+
+  Task<Result<>> suspend_background_changes() override {
+    co_await volume_.background_gate.close();
+    co_await cleaner_.try_flush_entries();  // A listing of the snapshots would move them later.
+    co_return {};
+  }
+  void resume_background_changes() override { volume_.background_gate.open(); }
 
   Task<Result<>> commit_deferred_writes() override {
     return files_.get_deferred_writes().commit_all_files();
@@ -819,14 +827,14 @@ class AssembledFilesystem final : public ClusterFilesystem {
                               sharing_, scratch_, orphans_,     resolver_,
                               watcher_, pending_, losses_,      deferred_creations_,
                               quotas_};
-  QuotaService quota_service_{services_};
+  DamageMonitor damage_monitor_{services_, system_files_};
+  QuotaService quota_service_{services_, damage_monitor_};
   SealOperations seals_{services_};
   SharedMemoryRecovery shared_memory_{services_};
   RecordConverter converter_{services_, system_files_};
   CacheBudget budget_;
   WriteServer write_server_;
   WriteForwarder forwarder_;
-  DamageMonitor damage_monitor_{services_, system_files_};
   Scrubber scrubber_{services_, system_files_, damage_monitor_};
   SnapshotService snapshots_;
   InterruptedCalls interrupted_calls_{services_, attributes_, forwarder_};

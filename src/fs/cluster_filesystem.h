@@ -92,6 +92,10 @@ class ClusterFilesystem : public Filesystem {
   virtual void set_seals_held(bool is_held, std::shared_ptr<std::set<InodeId>> held_files) = 0;
   // Takes over the seals that earlier incarnations have left in `held_files`.
   virtual void resume_held_seals() = 0;
+  // Returns when the running steps of the background changes have ended, and starts no others until
+  // resume_background_changes() or stop(). A call that needs space may wait for those changes.
+  virtual Task<Result<>> suspend_background_changes() = 0;
+  virtual void resume_background_changes() = 0;
 
   // Commits the deferred changes, and removes their write intents.
   virtual Task<Result<>> commit_deferred_writes() = 0;

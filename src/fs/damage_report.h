@@ -14,6 +14,15 @@ struct DamageReport {
   RecordNumber parent = 0;  // A directory that lists the inode, if the caller knows one.
 };
 
+// The `key` of damage that has falsified the quota counters.
+inline constexpr uint32_t kQuotaDamageKey = UINT32_MAX - 1;
+
+inline DamageReport make_quota_damage_report() {
+  return {.cause = {kErrorCorrupt,
+                    "the quota counters may be wrong; run `rollfs quota check --repair`"},
+          .key = kQuotaDamageKey};
+}
+
 // True for a failed verification and for a medium error. Any other error can be temporary.
 inline bool is_damage(const Error& error) {
   return error.code == kErrorCorrupt || error.code == kErrorMedium;

@@ -3,6 +3,7 @@
 
 #include "dlm/lock_manager.h"
 #include "format/snapshot_set.h"
+#include "fs/background_gate.h"
 #include "fs/damage_report.h"
 #include "fs/durability.h"
 #include "fs/filesystem.h"
@@ -73,6 +74,7 @@ struct Volume {
   std::function<void(DamageReport)> damage_handler;
   SnapshotSet snapshots;  // Can still include destroyed ones. See SpaceManager::set_snapshots().
   bool is_preparing_snapshot = false;  // No name may become pending, and no write be deferred.
+  BackgroundGate background_gate;
 
   // Follows a failed read under the covering lock. Ignores every cause but a failed verification.
   void report_damage(DamageReport report) const {

@@ -330,5 +330,24 @@ TEST_P(FormatConversionTest, SkipsDamagedInodesAndDirectories) {
   EXPECT_FALSE(stop_and_check_volume().is_clean());
 }
 
+TEST_P(FormatConversionTest, SetsTheParentOfTheFilesAfterADamagedBucket) {
+  constexpr size_t kFileCount = 600;
+  create_volume(1, kFileCount);
+  const InodeId directory = require_value(get_node(0).get_attributes("/0")).id;
+  ASSERT_OK(cluster_->stop_all_nodes());
+  const std::vector<Extent> buckets = read_directory_index(directory).root.extents;
+  ASSERT_GT(buckets.size(), 2);
+  damage_record(buckets.front().value);
+  ASSERT_OK(cluster_->start_all_nodes());
+  std::erase_if(files_, [&](const auto& item) { return !get_node(0).get_attributes(item.first); });
+  ASSERT_GT(files_.size(), kFileCount / 2);
+  ASSERT_OK(enable_format_2(0));
+  expect_complete_conversion();
+  EXPECT_FALSE(stop_and_check_volume().is_clean());
+  for (const auto& [path, file] : files_) {
+    ASSERT_EQ(read_home_inode(file.id).last_parent, directory.number) << path;
+  }
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -154,6 +154,18 @@ Task<Result<>> DamageMonitor::end_repairs(std::set<InodeId> directories) {
   });
 }
 
+Task<Result<>> DamageMonitor::drop_quota_damage() {
+  while (!pending_reports_.empty() && tasks_.get_task_count() > 0) {
+    co_await worker_finished_.wait();
+  }
+  reported_parts_.erase(hash_part(0, kQuotaDamageKey));
+  co_return co_await update_entries([](DamageList& entries) {
+    std::erase_if(entries, [](const DamageEntry& entry) {
+      return entry.inode == InodeId{0, kQuotaDamageKey};
+    });
+  });
+}
+
 Task<Result<>> DamageMonitor::record_damage(const DamageReport& report) {
   return record_entry(make_entry(report));
 }
@@ -246,7 +258,8 @@ Task<Result<>> DamageMonitor::recheck_entries(bool skips_unchanged) {
 Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skips_unchanged) {
   const RecordNumber number = entry.inode.number;
   if (number == 0) {
-    co_return skips_unchanged;  // Only a scrub examines it.
+    // Only a scrub, or a repair of the counters, examines it.
+    co_return skips_unchanged || entry.inode.generation == kQuotaDamageKey;
   }
   if (entry.version == DamageEntry::kUnfinishedRepair) {
     co_return true;

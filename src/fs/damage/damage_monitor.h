@@ -28,6 +28,8 @@ class DamageMonitor {
   // Lists `directory` until end_repairs(), also while it is intact and if the list is full.
   Task<Result<>> begin_repair(InodeId directory);
   Task<Result<>> end_repairs(std::set<InodeId> directories);
+  // Call it after a repair of the quota counters.
+  Task<Result<>> drop_quota_damage();
   Task<Result<>> record_damage(const DamageReport& report);
   // Drops the entries whose damage is gone, also if their inode is unchanged.
   Task<Result<>> recheck_all_entries() { return recheck_entries(/*skips_unchanged=*/false); }

@@ -31,6 +31,7 @@ Task<Result<>> Scrubber::start_scrub(ScrubOptions options) {
     co_return make_error(EINVAL, "rate is {} bytes per second, expected at least {}", options.rate,
                          format_size(kMinScrubRate));
   }
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   const SpaceUsage usage = (co_await services_.space.get_usage()).value_or(SpaceUsage());
   CO_TRY(co_await update_state([&](ScrubState& state) -> Result<> {
     if (state.phase == ScrubPhase::kRunning) {
@@ -54,6 +55,7 @@ Task<Result<>> Scrubber::stop_scrub() {
   if (latest.phase != ScrubPhase::kRunning) {
     co_return {};
   }
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   CO_TRY(co_await update_state([](ScrubState& state) {
     state.phase = std::max(state.phase, ScrubPhase::kStopped);
     return Result<>();
@@ -130,6 +132,8 @@ Task<Result<>> Scrubber::run_own_scrub() {
     return state.phase == ScrubPhase::kRunning && state.runner.incarnation <= view.epoch &&
            view.find_member(state.runner) == nullptr;
   };
+  // Every scrub stores its progress, so a freeze ends the pass, and the next one continues it.
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   ScrubState state = CO_TRY(co_await read_state());
   is_cancellable_ = false;
   const ScopeExit permit_cancellation([this] { is_cancellable_ = true; });
@@ -170,7 +174,7 @@ Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {
   TaskScope scope(volume_.get_loop());
   scope.spawn(store_result(pass.check_volume(), result, worker_wakeup_));
   Result<> save_result;
-  while (!result && save_result && !is_stopped_) {
+  while (!result && save_result && !is_stopped_ && !volume_.background_gate.is_closed()) {
     co_await worker_wakeup_.wait_until(volume_.get_loop().get_time() + kSaveInterval);
     save_result = co_await save_progress(ScrubPhase::kRunning);
   }

@@ -15,6 +15,13 @@ constexpr size_t kListingBatchSize = 512;
 constexpr size_t kMaxConcurrentDirectoryCount = 4;
 constexpr size_t kMaxConcurrentFileCount = 16;
 
+// A further entry is from a move during the walk.
+void remove_first(std::vector<InodeId>& directories, InodeId id) {
+  if (const auto first = std::ranges::find(directories, id); first != directories.end()) {
+    directories.erase(first);
+  }
+}
+
 }  // namespace
 
 // Loading the limits here also spares the next call that wait.
@@ -54,6 +61,7 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
     assignment_ = *stored.assignment;
     creates_project_ = stored.find_project(assignment_.root).has_value();
     if (assignment_.pending_directories.empty()) {
+      const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
       // This also recalls the grants, which were computed from a part of the usage.
       CO_TRY(co_await quotas_.change_limit({QuotaType::kProject, assignment_.new_project},
                                            end_if_complete));
@@ -75,14 +83,13 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
 
 Task<Result<>> ProjectAssigner::assign_pending_directory(InodeId root) {
   CO_TRY(co_await defer_if_damaged(root, assign_tree(root)));
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   co_return co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
     if (!stored.assignment) {
       return {};
     }
     std::vector<InodeId>& pending = stored.assignment->pending_directories;
-    if (const auto first = std::ranges::find(pending, root); first != pending.end()) {
-      pending.erase(first);  // A further entry is from a move during the walk.
-    }
+    remove_first(pending, root);
     std::ranges::copy_if(damaged_directories_, std::back_inserter(pending),
                          [&](InodeId id) { return std::ranges::count(pending, id) == 0; });
     return {};
@@ -102,7 +109,14 @@ Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
   const InodeId parent = CO_TRY(co_await services_.inodes.read_fields(root)).parent;
   const uint32_t project_id = CO_TRY(co_await services_.inodes.read_fields(parent)).project_id;
   std::vector<ListedInode> directories{{root, parent, project_id}};
+  // A marked directory moves within its project without a new walk. It can then leave this tree,
+  // unless that is the whole project, so the successor of this node must find it by itself.
+  const bool stores_progress = root != assignment_.root || !creates_project_;
+  std::vector<StartedBatch> started_batches;
   while (!directories.empty()) {
+    if (stores_progress) {
+      CO_TRY(co_await store_progress(started_batches, directories));
+    }
     std::vector<Task<Result<>>> tasks;
     for (; !directories.empty() && tasks.size() < kMaxConcurrentDirectoryCount;
          directories.pop_back()) {
@@ -111,7 +125,37 @@ Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks)));
   }
-  co_return {};
+  co_return stores_progress ? co_await store_progress(started_batches, {}) : Result<>();
+}
+
+Task<Result<>> ProjectAssigner::store_progress(std::vector<StartedBatch>& batches,
+                                               std::span<const ListedInode> stack) {
+  std::vector<InodeId> finished;
+  for (; !batches.empty() && batches.back().stack_size >= stack.size(); batches.pop_back()) {
+    std::ranges::copy(batches.back().directories, std::back_inserter(finished));
+  }
+  StartedBatch next{stack.size() - std::min(stack.size(), kMaxConcurrentDirectoryCount)};
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  const Result<> result =
+      co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
+        if (!stored.assignment) {
+          return {};
+        }
+        std::vector<InodeId>& pending = stored.assignment->pending_directories;
+        for (const InodeId id : finished) {
+          remove_first(pending, id);
+        }
+        for (const ListedInode& directory : stack.subspan(next.stack_size)) {
+          pending.push_back(directory.id);
+          next.directories.push_back(directory.id);
+        }
+        return {};
+      });
+  if (result) {
+    batches.push_back(std::move(next));
+  }
+  // The walk must continue if the file of the limits is full.
+  co_return !result && result.error().code == EFBIG ? Result<>() : result;
 }
 
 Task<Result<>> ProjectAssigner::assign_directory(ListedInode directory,
@@ -137,6 +181,7 @@ Task<Result<>> ProjectAssigner::assign_directory(ListedInode directory,
 
 // The index lock excludes every call that has read the project of the directory.
 Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInode directory) {
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   const LockedDirectory locked =
       CO_TRY(co_await services_.directories.lock(directory.id, LockMode::kExclusive));
   const LockedInode inode =
@@ -157,6 +202,8 @@ Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInod
 }
 
 Task<Result<>> ProjectAssigner::mark_files(std::vector<ListedInode> files) {
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  CO_TRY(co_await quotas_.load_limits());
   std::vector<Task<Result<>>> tasks;
   std::vector<InodeId> ids;
   for (const ListedInode& file : files) {
@@ -173,7 +220,10 @@ Task<Result<>> ProjectAssigner::mark_file(ListedInode file) {
   const bool has_moved = fields.link_count == 1 && !fields.has_removed_link &&
                          fields.last_parent != 0 && fields.last_parent != file.parent.number;
   // Another of its names can be in the assigned tree, or in a third project.
-  const bool keeps_project = fields.link_count > 1 && fields.project_id != assignment_.old_project;
+  const bool keeps_project =
+      fields.link_count > 1 && fields.project_id != assignment_.old_project &&
+      (fields.project_id == 0 || fields.project_id == assignment_.new_project ||
+       quotas_.get_ledger().get_limits().contains({QuotaType::kProject, fields.project_id}));
   if (fields.project_id != file.project_id && !has_moved && !keeps_project) {
     CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
     inode->modify_fields().project_id = file.project_id;

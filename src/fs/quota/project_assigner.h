@@ -28,6 +28,12 @@ class ProjectAssigner {
     uint32_t project_id = 0;
   };
 
+  // Directories whose trees are finished once the stack of the walk has shrunk to `stack_size`.
+  struct StartedBatch {
+    size_t stack_size = 0;
+    std::vector<InodeId> directories;
+  };
+
   Task<> resume_assignments();
   Task<Result<>> lock_and_finish_assignment();
   // Replaces `root` in the stored assignment by the damaged directories of its tree.
@@ -35,6 +41,9 @@ class ProjectAssigner {
   // Ignores a freed directory, and adds a damaged one to `damaged_directories_`.
   Task<Result<>> defer_if_damaged(InodeId directory, Task<Result<>> task);
   Task<Result<>> assign_tree(InodeId root);
+  // In the stored assignment, replaces the finished `batches` by the next one of `stack`.
+  Task<Result<>> store_progress(std::vector<StartedBatch>& batches,
+                                std::span<const ListedInode> stack);
   Task<Result<>> assign_directory(ListedInode directory, std::vector<ListedInode>& subdirectories);
   // Returns the project of the directory's entries, or nothing if the walk does not enter it.
   Task<Result<std::optional<uint32_t>>> mark_directory(ListedInode directory);

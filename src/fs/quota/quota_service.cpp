@@ -309,8 +309,15 @@ Task<SpaceSummary> QuotaService::read_summary() {
 }
 
 Task<Result<CheckedAccounts>> QuotaService::check_accounts(bool repairs) {
-  TRY(check_format());
-  return check_quota_accounts(volume_, quotas_, repairs);
+  CO_TRY(check_format());
+  if (repairs) {
+    CO_TRY(co_await replace_damaged_quota_nodes(volume_));
+  }
+  CheckedAccounts accounts = CO_TRY(co_await check_quota_accounts(volume_, quotas_, repairs));
+  if (repairs) {
+    CO_TRY(co_await damage_monitor_.drop_quota_damage());
+  }
+  co_return accounts;
 }
 
 Task<Result<SpaceUsage>> QuotaService::get_space_usage(InodeId id) {

@@ -1,6 +1,7 @@
 // What the commands and statfs ask of the quotas.
 #pragma once
 
+#include "fs/damage/damage_monitor.h"
 #include "fs/quota/project_assigner.h"
 #include "fs/quota/quota_check.h"
 
@@ -33,8 +34,11 @@ struct SpaceSummary {
 
 class QuotaService {
  public:
-  explicit QuotaService(const NamespaceServices& services)
-      : services_(services), volume_(services.volume), quotas_(services.quotas) {
+  QuotaService(const NamespaceServices& services, DamageMonitor& damage_monitor)
+      : services_(services),
+        volume_(services.volume),
+        quotas_(services.quotas),
+        damage_monitor_(damage_monitor) {
     quotas_.set_orphan_finisher(std::bind_front(&QuotaService::finish_orphans, this));
   }
 
@@ -84,6 +88,7 @@ class QuotaService {
   const NamespaceServices& services_;
   Volume& volume_;
   QuotaManager& quotas_;
+  DamageMonitor& damage_monitor_;
   ProjectAssigner assigner_{services_};
   // Monitoring would otherwise take the locks of all ancestors at each poll.
   std::map<InodeId, CachedPath> paths_;

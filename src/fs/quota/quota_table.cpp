@@ -88,6 +88,12 @@ class LoadedTable {
     Result<QuotaNode> content =
         sector ? decode_quota_record(number, (*sector)->get_content(), volume_.superblock)
                : Failure(sector.error());
+    // The damage of record 0 has its own report.
+    if (number != kSystemRecord &&
+        (content ? (*sector)->get_content().type == MetadataType::kUnwritten
+                 : content.error().code == kErrorCorrupt)) {
+      volume_.report_damage(make_quota_damage_report());
+    }
     if (!content) {
       co_return content.error().code == kErrorCorrupt ? Result<>() : Failure(content.error());
     }
@@ -210,6 +216,15 @@ Task<Result<QuotaAccounts>> read_all_quota_accounts(const Volume& volume) {
     accounts.merge(node.content.accounts);
   }
   co_return accounts;
+}
+
+Task<Result<>> replace_damaged_quota_nodes(const Volume& volume) {
+  const LockGuard guard =
+      CO_TRY(co_await volume.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
+  volume.locks.release_when_idle(make_lock_name(LockType::kSystemFiles));
+  LoadedTable table(volume);
+  CO_TRY(co_await table.load_nodes(std::nullopt));
+  co_return co_await replace_unreadable_nodes(volume, table);
 }
 
 Task<Result<>> update_quota_accounts(Volume& volume, SpaceManager& space,

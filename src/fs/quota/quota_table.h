@@ -13,6 +13,9 @@ using QuotaAccounts = std::map<QuotaKey, QuotaAccount>;
 Task<Result<QuotaAccounts>> read_quota_accounts(const Volume& volume, std::vector<QuotaKey> keys);
 Task<Result<QuotaAccounts>> read_all_quota_accounts(const Volume& volume);
 
+// Empties the damaged nodes. Takes kSystemFiles in EX.
+Task<Result<>> replace_damaged_quota_nodes(const Volume& volume);
+
 inline constexpr size_t kMaxUpdatedAccountCount = 32;
 
 // True if every new account has room in its node, or a record is free for another node.

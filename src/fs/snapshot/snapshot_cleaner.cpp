@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fs/snapshot/record_pruning.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -151,6 +152,11 @@ Task<Result<>> SnapshotCleaner::flush_entries() {
   co_return listing;
 }
 
+Task<> SnapshotCleaner::try_flush_entries() {
+  tasks_.spawn_inline(then(flush_entries(), [](const Result<>&) { return Task<>(); }));
+  const Mutex::Guard guard = co_await mutex_.lock();  // It is granted in the order of arrival.
+}
+
 // Needs no headroom, since it frees as many pages as it writes.
 Task<Result<bool>> SnapshotCleaner::shorten_unneeded_list() {
   const Mutex::Guard mutex_guard = co_await mutex_.lock();
@@ -171,17 +177,31 @@ Task<Result<bool>> SnapshotCleaner::shorten_unneeded_list() {
   co_return true;
 }
 
-Task<Result<>> SnapshotCleaner::clean_up() {
+Task<Result<>> SnapshotCleaner::free_unneeded_lists() {
   LockGuard guard = CO_TRY(co_await lock_lists(LockMode::kProtectedRead));
   const SnapshotSet snapshots = CO_TRY(co_await refresh_snapshots());
   bool has_work = CO_TRY(co_await find_unneeded_list(snapshots)).has_value();
   guard = {};
   while (has_work) {
+    const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
     if (retention_.has_backlog()) {
       const Result<> result = co_await flush_entries();
       retention_.set_draining(result.has_value());
     }
     has_work = CO_TRY(co_await shorten_unneeded_list());
+  }
+  co_return {};
+}
+
+Task<Result<>> SnapshotCleaner::clean_up() {
+  CO_TRY(co_await free_unneeded_lists());
+  co_return co_await flush_entries_after_thaw();
+}
+
+Task<Result<>> SnapshotCleaner::flush_entries_after_thaw() {
+  BackgroundGate::Permit change;
+  if (!retention_.get_positions().empty()) {
+    change = co_await volume_.background_gate.acquire_permit();
   }
   co_return co_await flush_entries();
 }
@@ -202,7 +222,7 @@ Task<> SnapshotCleaner::run() {
   while (true) {
     co_await wait_for_work();
     const bool is_cleanup = std::exchange(is_cleanup_requested_, false);
-    const Result<> result = co_await (is_cleanup ? clean_up() : flush_entries());
+    const Result<> result = co_await (is_cleanup ? clean_up() : flush_entries_after_thaw());
     retention_.set_draining(result.has_value());
     if (result) {
       continue;

@@ -19,11 +19,15 @@ class SnapshotCleaner {
 
   // Runs clean_up() in the background. Call it after a snapshot has left the table.
   void request_cleanup();
-  // As flush_entries(), and also empties the lists of destroyed snapshots. Works on a full volume.
+  // Empties the lists of destroyed snapshots. Works on a full volume.
+  Task<Result<>> free_unneeded_lists();
+  // The same, and then as flush_entries().
   Task<Result<>> clean_up();
   // Returns when the current entries of this node have left its slot table. Fails with ENOSPC if
-  // the dead lists cannot grow.
+  // the dead lists cannot grow, after it has freed the unneeded entries.
   Task<Result<>> flush_entries();
+  // The same, but it ignores a failure, and its cancellation does not interrupt the flush.
+  Task<> try_flush_entries();
 
  private:
   // Entries of the slot table, by the newest snapshot that needs them.
@@ -36,6 +40,8 @@ class SnapshotCleaner {
                                                     const SnapshotSet& snapshots);
   // Returns false if no list is unneeded.
   Task<Result<bool>> shorten_unneeded_list();
+  // Waits for the end of a freeze only if there is an entry.
+  Task<Result<>> flush_entries_after_thaw();
   Task<> wait_for_work();
   Task<> run();
 

@@ -22,12 +22,14 @@ void SnapshotExchange::send_request(SnapshotRequest request, uint64_t request_id
   }
 }
 
-Task<Result<>> SnapshotExchange::call_members(SnapshotRequest request, TimePoint deadline) {
+Task<Result<>> SnapshotExchange::call_members(SnapshotRequest request, TimePoint deadline,
+                                              int ignored_error_code) {
   // Random, since the replies to a daemon can reach its successor.
   const uint64_t request_id = volume_.environment.random.generate_integer() | 1U;
   const std::shared_ptr<const View> view = volume_.view;
   const std::vector<NodeId> member_ids = view->get_member_ids();
-  const Call& call = calls_[request_id] = {{member_ids.begin(), member_ids.end()}};
+  const Call& call =
+      calls_[request_id] = {{member_ids.begin(), member_ids.end()}, ignored_error_code};
   const ScopeExit end_call([&] { calls_.erase(request_id); });
   send_request(request, request_id);
   while (call.result && !call.awaited_members.empty()) {
@@ -62,7 +64,7 @@ void SnapshotExchange::receive_reply(NodeId sender, const SnapshotMessage& reply
   }
   Call& call = found->second;
   call.awaited_members.erase(sender);
-  if (reply.error_code != 0 && call.result) {
+  if (reply.error_code != 0 && reply.error_code != call.ignored_error_code && call.result) {
     call.result =
         make_error(reply.error_code, "node '{}': {}", member->node_name, reply.error_text);
   }

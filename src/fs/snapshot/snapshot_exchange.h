@@ -18,8 +18,9 @@ class SnapshotExchange {
   ~SnapshotExchange() { transport_.set_handler(Channel::kSnapshot, nullptr); }
 
   // Returns when each member of the current view has succeeded, or with the first error. That is
-  // EAGAIN if a member has left or `deadline` has passed.
-  Task<Result<>> call_members(SnapshotRequest request, TimePoint deadline);
+  // EAGAIN if a member has left or `deadline` has passed. `ignored_error_code` counts as a success.
+  Task<Result<>> call_members(SnapshotRequest request, TimePoint deadline,
+                              int ignored_error_code = 0);
   void notify_members(SnapshotRequest request) { send_request(request, 0); }
   void handle_view_change() { call_changed_.notify_all(); }
   void cancel_handlers() { handlers_.cancel_all(); }
@@ -27,6 +28,7 @@ class SnapshotExchange {
  private:
   struct Call {
     std::set<NodeId> awaited_members;
+    int ignored_error_code = 0;
     Result<> result;
   };
 

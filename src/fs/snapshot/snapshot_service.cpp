@@ -292,6 +292,25 @@ Task<Result<>> SnapshotService::wait_for_cleanup() {
   co_return co_await flush_member_entries();
 }
 
+// The entries of a member that fails or leaves meanwhile pass to its adopter.
+Task<Result<>> SnapshotService::wait_for_freed_space() {
+  CO_TRY(co_await dependencies_.cleaner.free_unneeded_lists());
+  const TimePoint deadline = get_time() + kCreationTimeout;
+  for (; get_time() < deadline; co_await sleep_for(get_loop(), 100ms)) {
+    const uint64_t view_epoch = volume_.view->epoch;
+    if (!check_members_reachable(*volume_.view)) {
+      continue;
+    }
+    CO_TRY(co_await dependencies_.services.quotas.wait_for_adoptions());
+    const Result<> result = co_await exchange_.call_members({SnapshotStep::kFlushEntries},
+                                                            get_time() + kCreationTimeout, ENOSPC);
+    if (result ? volume_.view->epoch == view_epoch : result.error().code != EAGAIN) {
+      co_return result;
+    }
+  }
+  co_return make_error(EAGAIN, "a member does not answer; see `rollfs status`");
+}
+
 // The entries of a member that fails meanwhile can be in no list.
 Task<Result<std::vector<RecordNumber>>> SnapshotService::list_changed_records(Epoch old_snapshot,
                                                                               Epoch new_snapshot) {

@@ -49,6 +49,8 @@ class SnapshotService {
   Task<Result<>> flush_member_entries(Duration timeout = kCreationTimeout);
   // The same, and when the space of all destroyed snapshots is free.
   Task<Result<>> wait_for_cleanup();
+  // Waits only for that space, so it succeeds if the lists of the other snapshots cannot grow.
+  Task<Result<>> wait_for_freed_space();
   // See DeadLists. Includes the changes of all members, also of failed ones.
   Task<Result<std::vector<RecordNumber>>> list_changed_records(Epoch old_snapshot,
                                                                Epoch new_snapshot);

@@ -34,12 +34,21 @@ bool is_transient_failure(const Result<>& result) {
   return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
 }
 
+// An orphan must not keep its open lock during a freeze, so it starts again afterward.
+Result<BackgroundGate::Permit> begin_background_change(Volume& volume) {
+  if (BackgroundGate::Permit permit = volume.background_gate.try_acquire_permit()) {
+    return permit;
+  }
+  return make_error(EAGAIN, "the volume is frozen");
+}
+
 // The grant proves that no member references the inode, and none can while the guard exists.
 Task<Result<LockGuard>> exclude_references(const Volume& volume, InodeId id) {
   return volume.lock(LockType::kOpen, id.number, LockMode::kExclusive, LockQueueing::kYielding);
 }
 
-Task<Result<>> finish_truncation(InodeCache& inodes, FileData& files, InodeId id) {
+Task<Result<>> finish_truncation(Volume& volume, InodeCache& inodes, FileData& files, InodeId id) {
+  const BackgroundGate::Permit change = co_await volume.background_gate.acquire_permit();
   const LockedInode inode = CO_TRY(co_await inodes.lock(id, LockMode::kExclusive));
   co_return co_await files.finish_truncation(*inode);
 }
@@ -118,7 +127,7 @@ bool OrphanReclaimer::try_free_at_once(const PrivateOrphan& orphan) {
   const std::shared_ptr<Inode> inode = inodes_.find(orphan.id.number);
   // free_inode() dirties the inode before it waits for the log, and no permit limits this caller.
   if (!inode || inode->is_directory() || inode->get_fields().block_count > 0 ||
-      !volume_.log.has_capacity()) {
+      !volume_.log.has_capacity() || volume_.background_gate.is_closed()) {
     return false;
   }
   const LockGuard open_guard = volume_.locks.acquire_if_cached(
@@ -224,7 +233,11 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   pending_orphans_.push_back(orphan);
   Result<> result = co_await reclaim(orphan, position, backlog);
   while (is_transient_failure(result)) {
-    co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    if (volume_.background_gate.is_closed()) {
+      std::ignore = co_await volume_.background_gate.acquire_permit();
+    } else {
+      co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    }
     result = co_await reclaim(orphan, position, backlog);
   }
   if (result) {
@@ -290,6 +303,7 @@ std::optional<GraceKind> OrphanReclaimer::choose_grace_kind(const PendingOrphan&
 Task<Result<OrphanReclaimer::DeferralMark>> OrphanReclaimer::mark_deferral(InodeId id,
                                                                            GraceKind kind) {
   const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   if (fields.is_being_freed || fields.link_count != 0) {
@@ -330,6 +344,7 @@ Task<Result<>> OrphanReclaimer::reclaim(ListedOrphan& orphan, TablePosition posi
     }
   });
   const Semaphore::Permit permit = co_await acquire_permit(backlog);
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   co_return co_await free_inode(orphan.id, position);
 }
 
@@ -365,10 +380,10 @@ Task<Result<>> OrphanReclaimer::free_inode(InodeId id, TablePosition position) {
 }
 
 Task<> OrphanReclaimer::resume_truncation(InodeId id, TablePosition position) {
-  Result<> result = co_await finish_truncation(inodes_, files_, id);
+  Result<> result = co_await finish_truncation(volume_, inodes_, files_, id);
   while (is_transient_failure(result)) {
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
-    result = co_await finish_truncation(inodes_, files_, id);
+    result = co_await finish_truncation(volume_, inodes_, files_, id);
   }
   if (result || result.error().code == ESTALE) {
     table_.erase(position);

@@ -16,6 +16,31 @@ constexpr size_t kFileBatchSize = 512;
 constexpr size_t kMaxConcurrentDirectoryCount = 4;
 constexpr size_t kMaxConcurrentReadCount = 16;
 
+// Reads only the bucket of `key`, and takes it for empty if it is damaged.
+Task<Result<EntryBatch>> read_files_of_bucket(const NamespaceServices& services, InodeId id,
+                                              uint64_t key) {
+  const LockedDirectory directory =
+      CO_TRY(co_await services.directories.lock(id, LockMode::kExclusive));
+  CO_TRY(co_await directory->buckets.load(key, key + 1));
+  EntryBatch batch;
+  for (const Extent& range : directory->buckets.find(key, key + 1)) {
+    batch.next_key = range.get_end();
+    const Result<LockedBucket> bucket = co_await services.buckets.lock(
+        directory.get_access(), range.value, LockMode::kProtectedRead);
+    if (!bucket) {
+      CO_TRY(co_await skip_if_freed_or_damaged("convert bucket", range.value,
+                                               Result<>(Failure(bucket.error()))));
+      continue;
+    }
+    for (const BucketEntry& entry : (*bucket)->get_entries()) {
+      if (!S_ISDIR(entry.file_type)) {
+        batch.files.push_back(entry.inode);
+      }
+    }
+  }
+  co_return batch;
+}
+
 }  // namespace
 
 Task<Result<RecordConverter::Cursor>> RecordConverter::read_cursor() {
@@ -24,8 +49,10 @@ Task<Result<RecordConverter::Cursor>> RecordConverter::read_cursor() {
 }
 
 Task<Result<>> RecordConverter::store_cursor(ByteSpan bytes) {
-  return system_files_.update_file(SystemFile::kConversionCursor,
-                                   [bytes](ByteSpan) { return Bytes(bytes.begin(), bytes.end()); });
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  co_return co_await system_files_.update_file(SystemFile::kConversionCursor, [bytes](ByteSpan) {
+    return Bytes(bytes.begin(), bytes.end());
+  });
 }
 
 // The commit of a cursor also covers the conversions that precede it.
@@ -64,9 +91,11 @@ Task<Result<>> RecordConverter::convert_records() {
     if (group < first_group) {
       continue;
     }
+    BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
     CO_TRY(co_await skip_if_freed_or_damaged(
         "convert group", group,
         services_.space.get_groups().scrub_group(group, /*repairs=*/false)));
+    change.reset();
     CO_TRY(co_await skip_if_freed_or_damaged("convert group", group, convert_group(group)));
   }
   for (const GroupIndex group : groups) {
@@ -141,7 +170,11 @@ Task<Result<>> RecordConverter::convert_directories(std::vector<InodeId> directo
 Task<Result<>> RecordConverter::convert_directory(InodeId id) {
   CO_TRY(co_await convert_inodes({id}, /*parent=*/0));
   for (uint64_t key = 0; key < kHashKeyCount;) {
-    const EntryBatch batch = CO_TRY(co_await read_entry_batch(services_, id, key, kFileBatchSize));
+    Result<EntryBatch> result = co_await read_entry_batch(services_, id, key, kFileBatchSize);
+    if (!result && result.error().code == kErrorCorrupt) {
+      result = co_await read_files_of_bucket(services_, id, key);
+    }
+    const EntryBatch batch = CO_TRY(std::move(result));
     CO_TRY(co_await convert_inodes(batch.files, id.number));
     cursor_.current_count += batch.files.size();
     key = batch.next_key;
@@ -152,6 +185,7 @@ Task<Result<>> RecordConverter::convert_directory(InodeId id) {
 }
 
 Task<Result<>> RecordConverter::convert_inodes(std::vector<InodeId> ids, RecordNumber parent) {
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(ids.size());
   for (const InodeId id : ids) {

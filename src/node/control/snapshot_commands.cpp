@@ -52,7 +52,8 @@ Task<Result<>> run_destroy(const Json& request, Json& output, SnapshotService& s
   const bool waits = CO_TRY(get_control_argument<bool>(request, "waits"));
   CO_TRY(co_await snapshots.destroy_snapshot(name));
   output = {{"name", name}};
-  if (const Result<> result = waits ? co_await snapshots.wait_for_cleanup() : Result<>(); !result) {
+  if (const Result<> result = waits ? co_await snapshots.wait_for_freed_space() : Result<>();
+      !result) {
     co_return add_context(result.error(),
                           "the snapshot is destroyed, but its space is not free yet");
   }
