@@ -21,4 +21,10 @@ inline WaitLedger::Entry add_remote_wait(const Volume& volume, LockType type = {
   return volume.locks.get_wait_ledger().add_remote_wait(make_lock_name(type, file.number));
 }
 
+// Keep the result while the downconversion or the request `name` waits for the kernel. Disk
+// commands of other calls then do not hide that this node is stuck.
+inline WaitLedger::Entry add_kernel_wait(const Volume& volume, LockName name) {
+  return volume.locks.get_wait_ledger().add_kernel_wait(name);
+}
+
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 #include "node/stall_tracker.h"
 
 #include <algorithm>
+#include <set>
 
 #include "fs/request_waits.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 // A wait for another node that has lasted this long excuses every obligation.
 constexpr Duration kLongWait = 1s;
+// A node can always have such a wait, for another lock each time. An obligation of kMaxQueueTime
+// is excused only by a wait that can be for a stuck node.
+constexpr Duration kMaxQueueTime = 60s;
+constexpr Duration kStuckWait = 10s;
 // The answer to a wait can have arrived while the event loop was blocked.
 constexpr Duration kMaxWaitStep = 100ms;
 // Exceeds the time for which a waiter withdraws its request, or a shard is rebuilt.
@@ -19,11 +24,12 @@ constexpr int kMinIdlePercent = 25;
 constexpr Duration kOverdueTime = 22s;
 constexpr int kMinOverdueIdlePercent = 3;
 
-// In the order of acquisition. Locks of the other types are held for long by design.
+// In the order of acquisition. Locks of the other types are held for long by design. Heartbeats
+// contain the indexes, so a new type comes last.
 constexpr auto kObligationTypes = std::to_array(
     {LockType::kRename, LockType::kDirectoryName, LockType::kPendingNames, LockType::kName,
      LockType::kDirectoryIndex, LockType::kBucket, kForwardedWriteType, LockType::kInode,
-     kWatcherRequestType, LockType::kDirectoryTimes, LockType::kGroup});
+     kWatcherRequestType, LockType::kDirectoryTimes, LockType::kGroup, LockType::kPages});
 
 size_t get_rank(LockName name) {
   return std::ranges::find(kObligationTypes, LockType{name.type}) - kObligationTypes.begin();
@@ -43,9 +49,10 @@ void add_key(std::vector<WaitKey>& keys, LockName name) {
 Duration StallTracker::Obligation::get_local_stall(LockName name) const {
   const bool is_overdue = unexcused_time >= kOverdueTime;
   const int min_percent = is_overdue ? kMinOverdueIdlePercent : kMinIdlePercent;
-  // The disk explains neither a busy event loop nor the request of a watcher, which takes one read.
+  // The disk explains no busy event loop, no wait for the kernel, and not the request of a watcher,
+  // which takes one read.
   const bool is_disk_irrelevant =
-      2 * computing_time >= unexcused_time || LockType{name.type} == kWatcherRequestType;
+      2 * diskless_time >= unexcused_time || LockType{name.type} == kWatcherRequestType;
   const bool is_local =
       100 * idle_time >= min_percent * unexcused_time || (is_overdue && is_disk_irrelevant);
   return absence == 0s && is_local ? unexcused_time : 0s;
@@ -59,9 +66,11 @@ void StallTracker::record_sample(const WaitSnapshot& waits, Activity activity, D
                                        ? 0s
                                        : earlier->second.age + std::min(elapsed, kMaxWaitStep)};
   }
-  const bool is_excused =
-      activity == Activity::kDisturbed ||
-      (!remote_waits_.empty() && remote_waits_.begin()->second.age >= kLongWait);
+  const Duration longest_wait = remote_waits_.empty() ? 0s : remote_waits_.begin()->second.age;
+  std::set<LockName> kernel_waits;
+  for (const WaitRecord& wait : waits.kernel_waits) {
+    kernel_waits.insert(wait.name);
+  }
   const bool is_idle = activity == Activity::kIdle && remote_waits_.empty();
 
   for (auto& [name, obligation] : obligations_) {
@@ -81,9 +90,13 @@ void StallTracker::record_sample(const WaitSnapshot& waits, Activity activity, D
     obligation.serial = serial;
     obligation.absence = {};
     obligation.age += elapsed;
+    const bool is_excused =
+        activity == Activity::kDisturbed ||
+        longest_wait >= (obligation.age < kMaxQueueTime ? kLongWait : kStuckWait);
+    const bool is_diskless = activity == Activity::kComputing || kernel_waits.contains(name);
     obligation.unexcused_time += is_excused ? 0s : elapsed;
     obligation.idle_time += is_idle ? elapsed : 0s;
-    obligation.computing_time += activity == Activity::kComputing && !is_excused ? elapsed : 0s;
+    obligation.diskless_time += is_diskless && !is_excused ? elapsed : 0s;
   }
   std::erase_if(obligations_, [](const auto& entry) { return entry.second.absence > kMaxAbsence; });
 }

@@ -37,8 +37,9 @@ class StallTracker {
     Duration age{};
     Duration unexcused_time{};  // Without a disturbance or a long wait for another node.
     Duration idle_time{};       // A part of that.
-    Duration computing_time{};  // Another part. A handover resets it.
-    Duration absence{};         // Since its request was withdrawn.
+    // Another part, in which it awaited the CPU or the kernel. A handover resets it.
+    Duration diskless_time{};
+    Duration absence{};  // Since its request was withdrawn.
 
     [[nodiscard]] Duration get_local_stall(LockName name) const;
   };

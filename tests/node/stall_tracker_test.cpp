@@ -36,5 +36,21 @@ TEST(StallTrackerTest, WaitForAnotherNodeExcusesABusyNode) {
   EXPECT_LE(measure_local_stall({{kSizeUpdate}, {kLockRequest}}, kComputing, 100s), 1s);
 }
 
+TEST(StallTrackerTest, SuccessiveWaitsExcuseAnObligationFor60Seconds) {
+  StallTracker tracker;
+  uint64_t serial = 2;
+  const auto record_samples = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 100ms) {
+      serial += time % 2s == 0s ? 1 : 0;
+      const WaitRecord older_wait{kLockRequest.name, serial};
+      const WaitRecord newer_wait{kLockRequest.name, serial + 1};
+      tracker.record_sample({{kSizeUpdate}, {older_wait, newer_wait}}, kBusy, 100ms);
+    }
+    return tracker.report_stall().value_or(StallReport{}).local_stall;
+  };
+  EXPECT_EQ(record_samples(60s), 0s);
+  EXPECT_GE(record_samples(22s), 22s);
+}
+
 }  // namespace
 }  // namespace rollfs

@@ -1,4 +1,5 @@
 // Promise P5 beside a node that sends its heartbeats, but never gives up a lock.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "dlm/lock_table.h"
@@ -105,6 +106,20 @@ class StuckHolderTest : public testing::Test, private LockHooks {
     while (true) {
       co_await read_disk_for(index, 90ms);
       co_await sleep_on_node(index, 10ms);
+    }
+  }
+
+  // The kernel of kRoot keeps the name of a file, whose lock kWaiter requests.
+  void block_kernel_of_root() {
+    const InodeId file = get_node(kRoot).create_file("/file").value();
+    ASSERT_OK(get_node(kRoot).write_data(file, 0, "data"));
+    get_node(kRoot).get_mount().block_next_revocation();
+    request_lock(make_lock_name(LockType::kInode, file.number));
+  }
+
+  Task<> contend_for_lock(size_t index) {
+    while (true) {
+      co_await run_under_lock(index, kSecondLock, sleep_on_node(index, 3s));
     }
   }
 
@@ -260,6 +275,40 @@ TEST_F(StuckHolderTest, EvictsAStuckHolderOnABusyNodeLater) {
   request_lock(kFirstLock);
   EXPECT_FALSE(wait_for_grant(kMaxStall));
   EXPECT_TRUE(wait_for_grant(8s));
+  EXPECT_EQ(describe_evictions(), "node3 stuck;");
+}
+
+TEST_F(StuckHolderTest, DiskCommandsDoNotHideABlockedKernel) {
+  start_task(kRoot, read_disk_for(kRoot, kForever));
+  block_kernel_of_root();
+  EXPECT_TRUE(wait_for_grant(28s));
+  EXPECT_EQ(describe_evictions(), "node3 stuck;");
+}
+
+// Expected failure: a known issue.
+TEST_F(StuckHolderTest, WaitsForAnotherLockDelayNoEviction) {
+  for (const size_t index : {kRoot, kIntermediate, kBystander, kCoordinator}) {
+    start_task(index, contend_for_lock(index));
+  }
+  block_kernel_of_root();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_grant(30s)), "wait_for_grant");
+}
+
+TEST_F(StuckHolderTest, WaitsForAnotherLockDoNotHideABlockedKernel) {
+  for (const size_t index : {kRoot, kIntermediate, kBystander}) {
+    start_task(index, contend_for_lock(index));
+    start_task(index, contend_for_lock(index));
+  }
+  block_kernel_of_root();
+  EXPECT_TRUE(wait_for_grant(90s));
+  EXPECT_EQ(describe_evictions(), "node3 stuck;");
+}
+
+TEST_F(StuckHolderTest, EvictsAStuckHolderOfPages) {
+  const LockName name = make_lock_name(LockType::kPages, 9001);
+  hold_lock(kRoot, name);
+  request_lock(name);
+  EXPECT_TRUE(wait_for_grant(kMaxStall));
   EXPECT_EQ(describe_evictions(), "node3 stuck;");
 }
 

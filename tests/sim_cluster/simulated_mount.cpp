@@ -294,6 +294,9 @@ Task<> SimulatedMount::invalidate_pages(InodeId id) {
 
 Task<> SimulatedMount::revoke_name(InodeId id) {
   record_call(kernel_cache_calls_.revoked_names, id);
+  if (std::exchange(blocks_next_revocation_, false)) {
+    co_await sleep_for(loop_, 24h);
+  }
   if (kernel_cache_) {
     co_await kernel_cache_->revoke_name(id);
   }

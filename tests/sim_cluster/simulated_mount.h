@@ -108,6 +108,8 @@ class SimulatedMount : public MountFrontend,
       co_await sleep_until(directory_move_time_);
     }
   }
+  // The next revocation of a name never returns.
+  void block_next_revocation() { blocks_next_revocation_ = true; }
   // The kernel follows no remote rename of a directory for `duration`.
   void delay_directory_moves(Duration duration) {
     directory_move_time_ = loop_.get_time() + duration;
@@ -234,6 +236,7 @@ class SimulatedMount : public MountFrontend,
   bool is_serving_ = false;
   bool is_paused_ = false;
   bool is_replacing_daemon_ = false;
+  bool blocks_next_revocation_ = false;
   TimePoint directory_move_time_;
   std::vector<InodeId> deferred_drops_;  // Until resume_filesystem().
   uint64_t detach_count_ = 0;

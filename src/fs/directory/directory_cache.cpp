@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "format/record_copy.h"
 #include "fs/policy/elapsed_time.h"
+#include "fs/request_waits.h"
 #include "fs/snapshot/snapshot_id.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
@@ -239,6 +240,7 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(flushes)));
 
+  const WaitLedger::Entry wait = add_kernel_wait(volume_, name);
   const std::optional<InodeId> id = references_.find(name.number);
   if (id && (target_mode != LockMode::kProtectedRead || directory->fields_.is_shared)) {
     co_await volume_.kernel_cache.revoke_entries(*id);

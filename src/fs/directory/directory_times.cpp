@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "fs/directory/directory_times_value.h"
 #include "fs/policy/lock_withdrawal.h"
+#include "fs/request_waits.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -114,6 +115,7 @@ Task<Result<>> DirectoryTimes::prepare_downconversion(LockName name, LockMode gr
     directory->times_lock_progress.notify_all();
   }
   if (const std::optional<InodeId> id = references_.find(name.number)) {
+    const WaitLedger::Entry wait = add_kernel_wait(volume_, name);
     co_await volume_.kernel_cache.revoke_attributes(*id);
   }
   co_return {};

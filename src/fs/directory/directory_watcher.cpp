@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/request_waits.h"
 #include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
@@ -88,6 +89,7 @@ Task<Result<>> DirectoryWatcher::prepare_downconversion(LockName name, LockMode 
                                                         LockValue& /*value*/) {
   if (const std::optional<InodeId> id = references_.find(name.number);
       id && target_mode != LockMode::kProtectedRead) {
+    const WaitLedger::Entry wait = add_kernel_wait(volume_, name);
     co_await volume_.kernel_cache.revoke_name(*id);
     spawn_follower(*id, volume_.kernel_cache.pin_name(*id, /*is_renamer_waiting=*/true));
     co_await yield_to_loop();  // So that the new request leaves in one batch with the release.

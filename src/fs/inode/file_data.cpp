@@ -11,6 +11,7 @@
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
+#include "fs/request_waits.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
 
@@ -85,6 +86,7 @@ Task<Result<>> FileData::prepare_downconversion(LockName name, LockMode granted_
   CO_TRY(co_await open_files_.prepare_downconversion(name.number, target_mode));
   if (target_mode != LockMode::kProtectedRead) {
     if (const std::optional<InodeId> id = references_.find(name.number)) {
+      const WaitLedger::Entry wait = add_kernel_wait(volume_, name);
       co_await revoke_kernel_metadata(*id);
       CO_TRY(co_await open_files_.get_pages().prepare_eviction(*id));
     }

@@ -1,6 +1,7 @@
 #include "fs/open_files/page_retention.h"
 
 #include "base/probe.h"
+#include "fs/request_waits.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -56,6 +57,7 @@ Task<Result<>> PageRetention::prepare_downconversion(LockName name, LockMode /*g
                                                      LockValue& /*value*/) {
   if (const std::optional<InodeId> id = references_.find(name.number);
       id && !inodes_.contains(name.number)) {
+    const WaitLedger::Entry wait = add_kernel_wait(volume_, name);
     co_await volume_.kernel_cache.invalidate_pages(*id);
   }
   co_return {};
