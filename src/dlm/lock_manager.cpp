@@ -11,9 +11,6 @@
 namespace rollfs {
 namespace {
 
-// Far above the reports of a full cluster to one master.
-constexpr size_t kMaxDeferredSize = 256 * kMiB;
-
 // This many locks, and as many retained values, add about 1 ms to the pause of a live upgrade.
 constexpr size_t kSmallStateLockCount = 1024;
 constexpr size_t kShrinkStepLockCount = 512;
@@ -38,7 +35,9 @@ class ShardedLockManager final : public LockManager {
         client_(loop, router_, options,
                 {[this](LockName name, LockMode mode) { mirror_.record_request(name, mode); },
                  [this](LockName name, LockMode mode) { mirror_.record_release(name, mode); }}),
-        mirror_(loop, router_, client_, options) {
+        mirror_(loop, router_, client_, options),
+        max_deferred_size_(options.max_deferred_size),
+        handle_failure_(options.handle_failure) {
     transport_.set_handler(Channel::kLock, [this](NodeId sender, ByteSpan encoded_message) {
       return receive_message(sender, encoded_message);
     });
@@ -192,8 +191,13 @@ class ShardedLockManager final : public LockManager {
 
   Result<> defer_message(NodeId sender, ByteSpan encoded_message) {
     const size_t size = sizeof(DeferredMessage) + encoded_message.size();
-    if (deferred_size_ + size > kMaxDeferredSize) {
-      return make_error(ENOBUFS, "{} bytes of lock messages await a newer view", deferred_size_);
+    if (deferred_size_ + size > max_deferred_size_) {
+      Result<> result =
+          make_error(ENOBUFS, "{} bytes of lock messages await a newer view", deferred_size_);
+      if (handle_failure_) {
+        handle_failure_(result.error());
+      }
+      return result;
     }
     count_probe("dlm.message_deferred");
     deferred_size_ += size;
@@ -252,6 +256,8 @@ class ShardedLockManager final : public LockManager {
   LockBackup backup_;
   LockClient client_;
   LockMirror mirror_;
+  size_t max_deferred_size_;
+  std::function<void(const Error&)> handle_failure_;
   std::vector<DeferredMessage> deferred_messages_;
   size_t deferred_size_ = 0;
 };

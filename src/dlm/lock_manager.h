@@ -130,8 +130,11 @@ struct LockManagerOptions {
   // The type of range locks, and the types that they cover. See LockRanges.
   uint8_t range_type = 0;
   std::vector<uint8_t> range_member_types;
-  // Called for the first failed downconversion. Other nodes wait for that lock until this one is
-  // evicted, so the owner must end the incarnation, from another task.
+  // Of the messages that await a newer view. Far above the reports of a full cluster to one master.
+  size_t max_deferred_size = 256 * kMiB;
+  // Called for the first failed downconversion, and for each message beyond `max_deferred_size`.
+  // Other nodes wait until this one is evicted, so the owner must end the incarnation, from another
+  // task.
   std::function<void(const Error&)> handle_failure;
 };
 

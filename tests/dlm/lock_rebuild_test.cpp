@@ -53,6 +53,19 @@ TEST_F(LockRebuildTest, DefersMessagesOfAFutureEpoch) {
   EXPECT_TRUE(early.is_granted());
 }
 
+TEST_F(LockRebuildTest, FailsInsteadOfDroppingADeferredMessage) {
+  int error_code = 0;
+  get_node(3).restore_manager({.max_deferred_size = 1, .handle_failure = [&](const Error& error) {
+                                 error_code = error.code;
+                               }});
+  assign_all_shards(3);
+  const auto view = get_cluster().commit_view();
+  Bytes request;
+  encode_lock_message({view->active_version, view->epoch, LockRequest{kLock, kEx}}, request);
+  EXPECT_FALSE(get_node(3).inject_message(get_node(1).get_id(), request));
+  EXPECT_EQ(error_code, ENOBUFS);
+}
+
 TEST_F(LockRebuildTest, DefersTheRequestOfANodeThatTheMasterDoesNotKnowYet) {
   LockNode& joiner = add_member();
   const auto view = get_cluster().commit_view();
