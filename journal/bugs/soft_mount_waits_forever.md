@@ -13,3 +13,14 @@ s of the eviction cannot be told from one that died during an outage, and calls 
 **Cost:** None.
 
 **Test:** `soft_mount_waits_forever`.
+
+## Peers that end at once
+
+A node cannot tell whether a refusing peer died during an outage of the whole disk, or evicted it or was replaced by a mount that did. Lowering the
+5 s would leave peers that end before the eviction. So any ended member now limits the wait to 90 s after the lease expiry, and the 30 s of the calls follow.
+
+**Cost:** If a daemon ends during an outage of the whole disk of over two minutes, calls on `soft` mounts give `EIO`. They used to succeed.
+
+A node still waits if every member of its view answers and lacks the disk, while a node that it never knew has taken over the volume. That equals an outage in everything that it can observe.
+
+**Test:** `ClusterDiskOutageTest.NodeWhosePeersWereRestartedAtOnceFailsCalls`.

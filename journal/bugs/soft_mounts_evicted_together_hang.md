@@ -13,9 +13,10 @@ A call that was waiting before the lease expiry restarts the timeout of all call
 
 The state of the disk connection cannot replace this rule: it stays open behind a failed uplink, and it closes in a power cycle of the disk.
 
-The witnesses are a sample of 8 members. In a cluster of over 9 nodes, a node whose witnesses were all evicted with it still waits.
+The witnesses are a sample of 8 members. In a cluster of over 9 nodes, all of them can have been evicted with the node. So after 30 s it also probes 8 further members
+every 4 s, and a silent one limits the wait to 90 s. Probing all at once would open a million connections among 1,000 nodes; there, one pass takes 500 s.
 
 **Cost:** A cut-off node sees the same in an outage of the whole disk beside one lost member. If that outage lasts for over 30 s,
 calls on `soft` mounts now fail with `EIO`; they used to succeed. `long_disk_outage_beside_one_lost_node_gives_eio` is the expected failure.
 
-**Test:** `soft_mounts_evicted_together_hang`.
+**Test:** `soft_mounts_evicted_together_hang` and `LargeClusterDiskOutageTest`.

@@ -11,10 +11,15 @@ constexpr Duration kProbeInterval = 4s;  // Messenger::probe_peer() lasts for 5 
 // One silent witness can have evicted this node and all that acknowledge it. So a mere majority
 // stands for an outage of the disk only for this long after the lease expiry.
 constexpr Duration kMajorityTimeout = 30s;
+// So can a silent member outside the sample, or the successor of a member that has ended.
+constexpr Duration kLinkFailureTimeout = 90s;
+// From kMajorityTimeout on, each round probes this many further members.
+constexpr size_t kExtraProbeCount = 8;
 
 struct WitnessCounts {
   size_t acknowledging = 1;  // Includes this node.
   size_t silent = 0;
+  bool has_lost_member = false;  // Any member is silent or has ended.
 
   [[nodiscard]] bool has_majority() const { return acknowledging > silent; }
 };
@@ -24,6 +29,9 @@ WitnessCounts count_witnesses(Incarnation& incarnation) {
   const std::vector<LinkFailure> failures = incarnation.get_messenger().get_link_failures();
   const Duration silence = membership.get_view()->timeouts.silence;
   WitnessCounts counts;
+  counts.has_lost_member = std::ranges::any_of(failures, [silence](const LinkFailure& failure) {
+    return failure.is_process_dead || failure.duration >= silence;
+  });
   for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
     const auto failure = std::ranges::find(failures, witness, &LinkFailure::peer);
     // A witness that had dropped this node before its process ended still counts.
@@ -38,11 +46,18 @@ WitnessCounts count_witnesses(Incarnation& incarnation) {
 }
 
 Task<> probe_witnesses(EventLoop& loop, Incarnation& incarnation) {
-  while (true) {
+  const Membership& membership = incarnation.get_membership();
+  for (size_t index = membership.get_node_id().slot;;) {
     co_await sleep_for(loop, kProbeInterval);
-    const Membership& membership = incarnation.get_membership();
-    for (const NodeId witness : list_witnesses(*membership.get_view(), membership.get_node_id())) {
-      incarnation.get_messenger().probe_peer(witness);
+    const View& view = *membership.get_view();
+    std::vector<NodeId> peers = list_witnesses(view, membership.get_node_id());
+    if (loop.get_time() >= incarnation.get_lease_expiry() + kMajorityTimeout) {
+      std::generate_n(std::back_inserter(peers), kExtraProbeCount,
+                      [&] { return view.members[++index % view.members.size()].id; });
+    }
+    std::erase(peers, membership.get_node_id());
+    for (const NodeId peer : peers) {
+      incarnation.get_messenger().probe_peer(peer);
     }
   }
 }
@@ -77,8 +92,10 @@ Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueu
 
 bool is_disk_outage_likely(Incarnation& incarnation, TimePoint now) {
   const WitnessCounts counts = count_witnesses(incarnation);
-  return counts.silent == 0 ||
-         (counts.has_majority() && now < incarnation.get_lease_expiry() + kMajorityTimeout);
+  if (counts.silent > 0) {
+    return counts.has_majority() && now < incarnation.get_lease_expiry() + kMajorityTimeout;
+  }
+  return !counts.has_lost_member || now < incarnation.get_lease_expiry() + kLinkFailureTimeout;
 }
 
 Task<> fail_when_isolated(EventLoop& loop, Incarnation& incarnation) {

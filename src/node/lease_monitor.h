@@ -10,8 +10,9 @@ namespace rollfs {
 Task<Result<>> monitor_lease(EventLoop& loop, Incarnation& incarnation, WaitQueue& lease_extended);
 
 // A node without the disk cannot read the view, but the other members drop their links to it when
-// they evict it. True if no member of a sample is silent, or, for the first 30 s without a lease,
-// only a minority. Meaningful once monitor_lease() has seen a lease expiry for some seconds.
+// they evict it. True if every member answers, or, for the first 90 s without a lease, no member of
+// a sample is silent, or, for the first 30 s, only a minority.
+// Meaningful once monitor_lease() has seen a lease expiry for some seconds.
 bool is_disk_outage_likely(Incarnation& incarnation, TimePoint now);
 
 // Records a failure of `incarnation` once it has neither a lease nor an acknowledging majority.

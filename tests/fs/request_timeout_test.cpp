@@ -70,6 +70,37 @@ TEST_P(ClusterDiskOutageTest, NodeThatAloneHasLostTheDiskFailsCalls) {
   ASSERT_OK(cluster_->wait_until_stable());
 }
 
+TEST_P(ClusterDiskOutageTest, NodeWhosePeersWereRestartedAtOnceFailsCalls) {
+  cluster_->get_disk().set_disk_lost(true, get_node(0).get_host());
+  for (size_t index = 1; index < GetParam(); ++index) {
+    get_node(index).kill();
+  }
+  ASSERT_OK(get_node(1).start());
+  cluster_->advance_clock(3 * kRequestTimeout);
+  expect_timeout();
+  cluster_->get_disk().set_disk_lost(false, get_node(0).get_host());
+  ASSERT_OK(cluster_->wait_until_stable());
+}
+
+class LargeClusterDiskOutageTest : public DiskOutageTest {};
+
+INSTANTIATE_TEST_SUITE_P(NodeCount, LargeClusterDiskOutageTest, testing::Values(16));
+
+// The last node is not in the sample of node 0.
+TEST_P(LargeClusterDiskOutageTest, NodeThatWasEvictedWithItsWholeSampleFailsCalls) {
+  const auto set_disks_lost = [this](bool is_lost) {
+    for (size_t index = 0; index + 1 < GetParam(); ++index) {
+      cluster_->get_disk().set_disk_lost(is_lost, get_node(index).get_host());
+    }
+  };
+  set_disks_lost(true);
+  cluster_->advance_clock(3 * kRequestTimeout);
+  ASSERT_EQ(get_node(GetParam() - 1).get_status().view->members.size(), 1);
+  expect_timeout();
+  set_disks_lost(false);
+  ASSERT_OK(cluster_->wait_until_stable());
+}
+
 TEST_P(ClusterDiskOutageTest, NodeWithoutDiskAndNetworkFailsCalls) {
   cluster_->get_disk().set_disk_lost(true, get_node(0).get_host());
   cluster_->set_node_isolated(0, true);
