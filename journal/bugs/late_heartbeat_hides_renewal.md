@@ -16,3 +16,7 @@ returns the heartbeat gives 100 ms, which every fencing of a node that may still
 **Cost:** Such a fencing takes at least 113 ms, and 1 s more after a gap. While every heartbeat counts as repeated, as on NVMe with a latency of 1 s, a node has no lease.
 
 **Test:** `LateWriteTest.HeartbeatAfterARepeatedOneRenewsNoLeaseUnlessItStays`.
+
+**On a slow disk.** From a latency of about 0.9 s, the write, the second on the disk and the read take longer than the lease, which counts from the issue of the write. So the lease
+lapses once after a repeated heartbeat, and calls wait. It cannot count from the read, since the bound of an observer starts when that first sees the heartbeat.
+`LateWriteTest.RepeatedHeartbeatOnASlowDiskInterruptsTheLeaseOnlyBriefly` bounds the lapse at a latency of 1 s, and shows that no node is evicted.

@@ -180,7 +180,7 @@ void Incarnation::create_upper_layers() {
   locks_ = LockManager::create(dependencies_.environment, *messenger_, id, lock_options);
   stalls_.emplace(dependencies_.environment, *locks_, [this] { return get_activity(); });
   file_locks_ = FileLockManager::create(dependencies_.environment.loop, *messenger_, *locks_, id);
-  disk_features_.emplace(disk_, dependencies_.superblock, *locks_);
+  disk_features_.emplace(get_volume_disk(), dependencies_.superblock, *locks_);
   filesystem_ = ClusterFilesystem::create_instance(
       {.environment = dependencies_.environment,
        .disk = get_volume_disk(),

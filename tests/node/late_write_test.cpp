@@ -5,6 +5,7 @@
 #include "format/sector.h"
 #include "format/view_codec.h"
 #include "fsck/repair.h"
+#include "node/incarnation.h"
 #include "rpc/protocol_version.h"
 #include "sim_cluster/end_quarantine.h"
 #include "sim_cluster/simulated_cluster.h"
@@ -138,6 +139,12 @@ class LateWriteCluster {
     }
     get_node(kWriter).kill();
     cluster.advance_clock(10s);
+  }
+
+  Result<GrowthResult> grow_volume(uint64_t size, size_t index = kWriter) {
+    disk.grow_disk(size);
+    cluster.advance_clock(1s);
+    return get_node(index).run_task(get_node(index).get_daemon().grow_volume());
   }
 
   void restart_node(size_t index) {
@@ -376,14 +383,29 @@ TEST_P(LateWriteTest, HeartbeatAfterARepeatedOneRenewsNoLeaseUnlessItStays) {
   EXPECT_GT(node.get_status().remaining_lease, 2s);
 }
 
+TEST_P(LateWriteTest, RepeatedHeartbeatOnASlowDiskInterruptsTheLeaseOnlyBriefly) {
+  SimulatedNode& node = get_node(kWriter);
+  const uint64_t heartbeat_offset = superblock.get_heartbeat_offset(node.get_status().id->slot);
+  disk.set_latency(1s, 1ms);
+  cluster.advance_clock(10s);
+  hold_write(kWriter, PathFailure::kFailover,
+             [=](uint64_t offset, ByteSpan /*data*/) { return offset == heartbeat_offset; });
+  Duration expired_time{};
+  for (Duration time{}; time < 60s; time += 100ms) {
+    cluster.advance_clock(100ms);
+    expired_time += node.get_status().remaining_lease == 0s ? 100ms : 0ms;
+  }
+  ASSERT_EQ(held_indexes.size(), 1);
+  EXPECT_LE(expired_time, 2 * Timeouts().lease);
+  EXPECT_EQ(node.get_status().rejoin_count, 0);
+}
+
 TEST_P(LateWriteTest, RepeatedSuperblockUndoesNoLaterGrowth) {
   SimulatedNode& node = get_node(kWriter);
   hold_write(kWriter, PathFailure::kFailover,
              [](uint64_t offset, ByteSpan /*data*/) { return offset == 0; });
   for (const uint64_t size : {2 * kGiB, 3 * kGiB}) {
-    disk.grow_disk(size);
-    cluster.advance_clock(1s);
-    ASSERT_OK(node.run_task(node.get_daemon().grow_volume()));
+    ASSERT_OK(grow_volume(size));
   }
   const uint64_t block_count = node.get_space_usage().value().total_blocks;
   expect_file_content("0");
@@ -487,14 +509,8 @@ TEST_F(QuarantineTest, WriteThatIsOverAnHourLateUndoesNoLaterChange) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(kBystander).read_file("/file") == "012"), "012");
 }
 
-// Expected failure: a known issue.
 TEST_F(QuarantineTest, LateWritesToBothSuperblocksUndoNoLaterGrowth) {
   SimulatedNode& node = get_node(kWriter);
-  const auto grow_volume = [&](uint64_t size) {
-    disk.grow_disk(size);
-    cluster.advance_clock(1s);
-    return node.run_task(node.get_daemon().grow_volume());
-  };
   for (uint64_t size = 2 * kGiB;
        const uint64_t copy_offset : {superblock.get_backup_offset().value(), uint64_t{0}}) {
     hold_write(kWriter, PathFailure::kFailover,
@@ -502,13 +518,71 @@ TEST_F(QuarantineTest, LateWritesToBothSuperblocksUndoNoLaterGrowth) {
     ASSERT_OK(grow_volume(std::exchange(size, size + kGiB)));
     wait_for_held_write();
   }
-  ASSERT_OK(grow_volume(4 * kGiB));
+  EXPECT_EQ(get_error_code(grow_volume(4 * kGiB)), EBUSY);
+  ASSERT_OK(cluster.stop_all_nodes());
+  restart_node(kWriter);
+  EXPECT_EQ(get_error_code(grow_volume(4 * kGiB)), EBUSY);
   const uint64_t block_count = node.get_space_usage().value().total_blocks;
   ASSERT_OK(cluster.stop_all_nodes());
   ASSERT_GE(disk.release_writes(), 2);
   restart_node(kWriter);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.get_space_usage().value().total_blocks, block_count),
-                          "block_count");
+  EXPECT_EQ(node.get_space_usage().value().total_blocks, block_count);
+  cluster.advance_clock(kQuarantineDuration + 1min);
+  EXPECT_OK(grow_volume(4 * kGiB));
+  EXPECT_OK(cluster.run_fsck());
+}
+
+TEST_F(QuarantineTest, RepeatedWritesOfFlagsWithholdTheSuperblocks) {
+  SimulatedNode& node = get_node(kWriter);
+  DiskFeatures& features = node.get_daemon().find_incarnation()->get_disk_features();
+  const auto change_superblock = [&] {
+    return node.run_task(
+        features.change_superblock([](Superblock& changed) { ++changed.device_identity; }));
+  };
+  for (const uint64_t copy_offset : {superblock.get_backup_offset().value(), uint64_t{0}}) {
+    hold_write(kWriter, PathFailure::kFailover,
+               [=](uint64_t offset, ByteSpan /*data*/) { return offset == copy_offset; });
+    ASSERT_OK(change_superblock());
+    wait_for_held_write();
+  }
+  EXPECT_EQ(get_error_code(change_superblock()), EBUSY);
+}
+
+// The parameter is the index of the write to the header: that of an unopened group, or an empty
+// one.
+class InterruptedGrowthTest : public testing::TestWithParam<size_t>, public LateWriteCluster {
+ protected:
+  InterruptedGrowthTest() : LateWriteCluster({.disk = {.size = 64 * kMiB}}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(WriteIndex, InterruptedGrowthTest, testing::Values(0, 1));
+
+TEST_P(InterruptedGrowthTest, LateGroupHeaderFreesNoUsedBlock) {
+  const uint64_t header_offset = superblock.get_group_offset(superblock.group_count);
+  size_t write_count = 0;
+  hold_write(kWriter, PathFailure::kDiskLoss, [&](uint64_t offset, ByteSpan /*data*/) {
+    return offset == header_offset && write_count++ == GetParam();
+  });
+  EXPECT_FALSE(grow_volume(128 * kMiB));
+  kill_node_with_held_write();
+  ASSERT_OK(cluster.wait_until_stable());
+  ASSERT_OK(grow_volume(128 * kMiB, kBystander));
+  const uint64_t size = get_node(kBystander).get_space_usage().value().free_blocks * kBlockSize;
+  expected_contents["/large"] = std::string(size - (8 * kMiB), 'l');
+  ASSERT_OK(get_node(kBystander).write_file("/large", expected_contents["/large"]));
+  ASSERT_OK(cluster.stop_all_nodes());
+  ASSERT_GT(disk.release_writes(), 0);
+  restart_node(kBystander);
+  ASSERT_OK(grow_volume(128 * kMiB, kBystander));
+  fill_volume(kBystander);
+  ASSERT_OK(cluster.stop_all_nodes());
+  restart_node(kBystander);
+  for (const auto& [path, content] : expected_contents) {
+    EXPECT_TRUE(get_node(kBystander).read_file(path) == content) << path;
+  }
+  ASSERT_OK(get_node(kBystander).unlink_file("/large"));
+  cluster.advance_clock(10s);
+  EXPECT_OK(cluster.run_fsck());
 }
 
 TEST_F(QuarantineTest, LateWritesToBothViewsHideNoLaterView) {

@@ -60,6 +60,11 @@ void fill_gaps(std::vector<WithheldRange>& ranges, size_t max_count) {
   });
 }
 
+// A valid range does not start at offset 0.
+DiskRange get_withheld_superblock_range(uint64_t offset) {
+  return {offset + (kSuperblockSize / 2), kSuperblockSize / 2};
+}
+
 // The records of one pool are close together, so this saves most entries of the view. Outside the
 // groups, a gap could contain a superblock or spare space.
 std::vector<DiskRange> join_close_ranges(std::span<const DiskRange> ranges,
@@ -104,11 +109,24 @@ ClassifiedRanges classify_ranges(std::span<const DiskRange> ranges, const Superb
     const bool is_superblock = range.offset == 0 || range.offset == superblock.get_backup_offset();
     if (is_log || superblock.is_valid_block_range(range.offset / kBlockSize, 1)) {
       withheld_ranges.push_back(range);
-    } else if (superblock.has_format_2 && !is_superblock) {
+    } else if (superblock.has_format_2 && is_superblock) {
+      withheld_ranges.push_back(get_withheld_superblock_range(range.offset));
+    } else if (superblock.has_format_2) {
       redirected_ranges.push_back(range);
     }
   }
   return {merge_ranges(std::move(withheld_ranges)), merge_ranges(std::move(redirected_ranges))};
+}
+
+Result<> check_superblock_change(const Quarantine& quarantine, const Superblock& superblock) {
+  for (const uint64_t offset : {uint64_t{0}, superblock.get_backup_offset().value_or(0)}) {
+    if (find_overlaps(quarantine.withheld_ranges, get_withheld_superblock_range(offset)).empty()) {
+      return {};
+    }
+  }
+  return make_error(EBUSY,
+                    "late writes could revert both copies of the superblock; wait for up to an "
+                    "hour, or see `rollfs node end-quarantine --help`");
 }
 
 void withhold_ranges(View& next, std::span<const DiskRange> ranges) {

@@ -14,6 +14,10 @@ struct ClassifiedRanges {
 // Decides how to protect each of `ranges` from a late write. Omits those that cannot be protected.
 ClassifiedRanges classify_ranges(std::span<const DiskRange> ranges, const Superblock& superblock);
 
+// Fails with EBUSY while both copies of the superblock are withheld. It may then be written only
+// with unchanged content.
+Result<> check_superblock_change(const Quarantine& quarantine, const Superblock& superblock);
+
 // If the list becomes too long, it also withholds the smallest gaps between the ranges.
 void withhold_ranges(View& next, std::span<const DiskRange> ranges);
 // Starts to move the sorted, disjoint `ranges` to spare space. Returns the parts that do not fit.

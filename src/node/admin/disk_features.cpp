@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "fs/volume.h"
+#include "membership/quarantine/transition.h"
 #include "membership/read_superblock.h"
 #include "membership/write_superblock.h"
 #include "node/superblock_refresh.h"
@@ -39,7 +40,9 @@ Task<Result<>> DiskFeatures::enable_unwritten_extents() {
     co_return {};
   }
   const LockGuard lock = CO_TRY(co_await lock_superblock());
-  if (!std::exchange(superblock_.has_unwritten_extents, true)) {
+  if (!superblock_.has_unwritten_extents) {
+    CO_TRY(change_permission_);
+    superblock_.has_unwritten_extents = true;
     log_info("enabling unwritten extents; releases before 1.2.0 can no longer open the volume");
   }
   // Also if it is unchanged: the write of a failed node may be readable, but not durable.
@@ -108,6 +111,9 @@ Task<Result<>> DiskFeatures::change_superblock(std::function<void(Superblock&)> 
   const LockGuard lock = CO_TRY(co_await lock_superblock());
   Superblock changed = superblock_;
   change(changed);
+  if (changed != superblock_) {
+    CO_TRY(change_permission_);
+  }
   CO_TRY(co_await write_superblock(disk_, changed));
   co_return co_await refresh_flags();
 }
@@ -122,7 +128,10 @@ Task<Result<>> DiskFeatures::change_secrets(std::function<void(Superblock&)> cha
   co_return co_await change_superblock(std::move(change));
 }
 
-void DiskFeatures::apply_view(const View& view) { usable_version_ = view.active_version; }
+void DiskFeatures::apply_view(const View& view) {
+  usable_version_ = view.active_version;
+  change_permission_ = check_superblock_change(view.quarantine, superblock_);
+}
 
 Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
   usable_version_ = std::min(usable_version_, target);

@@ -49,6 +49,7 @@ class DiskFeatures {
   Superblock& superblock_;
   LockManager& locks_;
   ProtocolVersion usable_version_;
+  Result<> change_permission_;  // Of check_superblock_change(), for the current view.
   bool is_flag_durable_ = false;
   Mutex mutex_;  // Held from the test of the version until the flag is on the disk.
 };

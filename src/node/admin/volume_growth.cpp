@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "format/group.h"
 #include "fs/volume.h"
+#include "membership/quarantine/transition.h"
 #include "membership/view_store.h"
 #include "membership/write_superblock.h"
 #include "node/admin/stale_metadata.h"
@@ -105,6 +106,7 @@ Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
 
   const Superblock grown = is_extending ? plan_growth(superblock, disk.get_size()) : superblock;
   if (grown.group_count > superblock.group_count) {
+    CO_TRY(check_superblock_change(dependencies_.membership.get_view()->quarantine, superblock));
     // A member with a smaller device could not rejoin after the superblock has changed.
     CO_TRY(co_await wait_for_members(grown.volume_size, 0));
     CO_TRY(co_await erase_stale_metadata(dependencies_.loop, disk, grown, superblock.group_count));
