@@ -8,8 +8,9 @@
 and the insertion retried without one.
 
 **Fix.** A node sets one record of its pool aside for each pending name. An adopter takes them from the pool of the lost
-node. The wait remains for the names of 1.2.0, and if one name needs two splits.
+node. A name of 1.2.0, or one that needs several splits, takes them from the [reserve of records](full_volume_unlink_enospc.md). The wait
+remains once that is used up, and on a volume that is too small to have one.
 
 **Cost.** One record per pending name, which `statfs` counts as free.
 
-**Test.** The scenario and `SmallVolumePendingNameTest.ListingSplitsBucketsWithoutAFreeInode`.
+**Test.** The scenario, `SmallVolumePendingNameTest.ListingSplitsBucketsWithoutAFreeInode` and `RecordReservePendingNameTest`.

@@ -1,5 +1,5 @@
 // Random changes on a volume that stays full. Only one that needs a new block may give ENOSPC.
-#include "fs/filesystem_fixture.h"
+#include "fs/space_fixture.h"
 
 namespace rollfs {
 namespace {
@@ -129,6 +129,32 @@ TEST_P(SkippedReservationTest, WritesThatSkipBlocksReservedPastTheEndKeepTheRese
     }
   }
   EXPECT_OK(get_node(0).write_data(large_file, 0, large_data));
+}
+
+class FullVolumeRenameTest : public SmallVolumeTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullVolumeRenameTest, testing::Values(1, 2));
+
+TEST_P(FullVolumeRenameTest, FailsOnlyIfTheDirectoryNeedsABlock) {
+  create_file();
+  constexpr size_t kDirectoryCount = 60;
+  for (size_t index = 0; index < kDirectoryCount; ++index) {
+    ASSERT_OK(get_node(0).write_file(fmt::format("/frame{}", index), ""));
+    ASSERT_OK(get_node(0).create_directory(fmt::format("/{}", index)));
+    ASSERT_OK(get_node(0).write_file(fmt::format("/{}/{:0200}", index, 0), ""));
+  }
+  fill_volume(0);
+  Result<> result;
+  for (size_t index = 1; result && index < kDirectoryCount; ++index) {
+    result = get_node(0).rename_file(fmt::format("/frame{}", index),
+                                     fmt::format("/{}/{:0255}", index, 1));
+  }
+  ASSERT_EQ(get_error_code(result), ENOSPC);
+  for (size_t index = 0; index < 2000; ++index) {
+    ASSERT_OK(get_node(index / 100 % 3).rename_file("/frame0", "/0/renamed"));
+    ASSERT_OK(get_node(index / 100 % 3).rename_file("/0/renamed", "/frame0"));
+  }
+  EXPECT_OK(get_node(1).unlink_file("/filler"));
 }
 
 }  // namespace

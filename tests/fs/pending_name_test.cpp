@@ -353,6 +353,40 @@ TEST_P(SmallVolumePendingNameTest, ListingSplitsBucketsWithoutAFreeInode) {
   EXPECT_GT(probes.get_count("fs.bucket_split"), 0);
 }
 
+class RecordReservePendingNameTest : public PendingNameTest {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecordReservePendingNameTest, testing::Values(1));
+
+// The hashes of the names are so close that one split does not separate them.
+TEST_P(RecordReservePendingNameTest, ListingSplitsABucketRepeatedlyWithoutAFreeInode) {
+  const size_t stored_count = kMaxBucketSize / get_encoded_entry_size(std::string(255, 'n'));
+  std::vector<std::string> names;
+  for (size_t index = 0; names.size() <= stored_count; ++index) {
+    const std::string name = fmt::format("{:0{}}", index, kMaxNameLength);
+    if (get_hash_key(hash_name(name, cluster_->get_superblock())) < kHashKeyCount >> 14) {
+      names.push_back(name);
+    }
+  }
+  ASSERT_OK(get_node(0).create_directory("/files"));
+  size_t file_count = 0;
+  const auto create_file = [&] {
+    return get_node(0).write_file(fmt::format("/files/{}", file_count++), "");
+  };
+  for (uint64_t count = get_free_space(0).record_count * 9 / 10; count > 0; --count) {
+    ASSERT_OK(create_file());
+  }
+  for (const std::string& name : std::span(names).first(stored_count)) {
+    ASSERT_OK(get_node(0).create_symlink("/shared/" + name, "target"));
+  }
+  create_pending_name(names.back());
+  Filesystem& mount = get_node(0).get_mount();
+  while (get_node(0).run_task(mount.create_temporary_file(kRootInode, make_scratch_file()))) {
+  }
+  PendingCall listing(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 100));
+  ASSERT_TRUE(cluster_->wait_until([&] { return listing.is_finished(); }, 30s));
+  EXPECT_EQ(require_value(listing.wait_for_result()).size(), names.size() + 2);
+}
+
 // Odd seeds damage the header of the slot, and even ones its table.
 TEST_P(PendingNameTest, ReplayRestoresEachDamagedSectorThatLeadsToTheName) {
   const InodeId file = create_committed_name();

@@ -32,6 +32,11 @@ bool Bucket::has_capacity_for(std::string_view name) const {
   return encoded_size_ + get_encoded_entry_size(name) <= kMaxBucketSize;
 }
 
+bool Bucket::needs_block_for(std::string_view name) const {
+  const size_t capacity = get_bucket_inline_capacity(volume_.superblock);
+  return encoded_size_ <= capacity && encoded_size_ + get_encoded_entry_size(name) > capacity;
+}
+
 uint64_t Bucket::estimate_memory_size() const {
   constexpr uint64_t kTableEntriesSize = 200;
   // A long name has an allocation of its own, and a small bucket has its entries in the sector too.

@@ -16,6 +16,8 @@ class Bucket : public Serializable {
   // Returns null if there is no such entry. Any change of the bucket invalidates the pointer.
   [[nodiscard]] const BucketEntry* find(uint64_t hash, std::string_view name) const;
   [[nodiscard]] bool has_capacity_for(std::string_view name) const;
+  // True if a new entry `name` would move the entries from the record to a block.
+  [[nodiscard]] bool needs_block_for(std::string_view name) const;
   // True if another node has asked for the kBucket lock since this node obtained it.
   [[nodiscard]] bool is_contended() const { return is_contended_; }
   // True if this node has changed the bucket since it loaded it.

@@ -226,8 +226,11 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   }
   const bool reuses_bucket = (*to.bucket)->has_local_change();
   {
+    // A changed bucket frees its old block, unless a snapshot retains that.
+    const bool uses_space = !to.entry && ((*to.bucket)->needs_block_for(to.name) ||
+                                          !services.volume.snapshots.epochs.empty());
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
-        0, to.entry ? SpacePriority::kRemoval : SpacePriority::kGrowth));
+        0, uses_space ? SpacePriority::kGrowth : SpacePriority::kRemoval));
     record_logged_change(services.volume, receipt);
     (*from.inode)->protect_data();
     if (mode == RenameMode::kExchange) {

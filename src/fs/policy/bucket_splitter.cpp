@@ -137,7 +137,12 @@ Task<Result<>> BucketSplitter::split_full_bucket(const LockedDirectory& director
   if (spare_records != nullptr && !spare_records->empty()) {
     spare_records->pop_back();  // Returns it to the pool, for the next claim.
   }
-  RecordClaim claim = CO_TRY(co_await space_.claim_record());
+  Result<RecordClaim> result = co_await space_.claim_record();
+  // Every listing of the directory waits for a pending name, which has only one spare record.
+  if (!result && result.error().code == ENOSPC && spare_records != nullptr) {
+    result = std::move(CO_TRY(co_await space_.claim_reserved_records(1)).front());
+  }
+  RecordClaim claim = CO_TRY(std::move(result));
   CO_TRY(co_await directories_.split_bucket(directory, key, {&claim, 1}, ClaimContent::kArbitrary,
                                             priority));
   if (!directory->get_fields().is_shared) {
