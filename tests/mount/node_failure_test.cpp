@@ -102,6 +102,8 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   // From here on, only the victim could write.
   EXPECT_TRUE(apply_node_action(kSurvivor, "pause"));
   const DiskStatistics before = wait_for_idle_disk();
+  const std::filesystem::path log_path = get_directory() / "logs/node-1.log";
+  const size_t log_size = read_file(log_path).size();
   EXPECT_TRUE(apply_node_action(kVictim, "resume"));
   EXPECT_TRUE(
       wait_until([&] { return get_status(kVictim).at("state") == "joining"; }, kRecoveryTimeout));
@@ -111,8 +113,7 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   // Either the disk rejects a write, or the node finds its key missing before it sends one.
   if (after.fenced_command_count == before.fenced_command_count) {
     const auto has_checked_key = [&] {
-      return read_file(get_directory() / "logs/node-1.log").find("reservation key") !=
-             std::string::npos;
+      return read_file(log_path).find("reservation key", log_size) != std::string::npos;
     };
     EXPECT_TRUE(wait_until(has_checked_key, kRecoveryTimeout));
   }
