@@ -21,3 +21,11 @@ changes counts. A node verifies a region before it claims from it, and skips the
 A loss of the writes to the bitmap, the header and the copy together remains undetected.
 
 **Test.** `GroupHeaderTest`, and the scenario `stale_bitmap_overwrites_files`.
+
+## What remains
+
+A home write is now [read back](lost_inode_write_reverts_file.md), so a write that the disk drops is repeated. That also covers a converted group whose last record is in use, and which
+therefore has no copy of its header. Moving that record would change an inode number, and format 1 has no other unused sector in a group.
+
+What is left needs sectors that revert after they were read back: the bitmap and every copy of its header, or a slot table and its header. They are then a valid earlier state, which only
+a version in a further sector could expose, and that sector can revert with them. `GroupHeaderTest.StaleBitmapWithBothStaleHeadersIsNotUsed` is the expected failure.

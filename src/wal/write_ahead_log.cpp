@@ -77,7 +77,7 @@ Task<Result<>> WriteAheadLog::close() {
   CO_TRY(co_await checkpoint());
   CHECK(unwritten_.empty());
   tasks_.cancel_all();
-  if (const Result<> result = co_await check_not_restored(location_, header_); !result) {
+  if (const Result<> result = co_await check_disk_not_restored(); !result) {
     fail(result.error());
     co_return result;
   }
@@ -459,6 +459,7 @@ void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> b
       header_.has_format_2() ? encode_log_sectors(encode_unpadded_log_entry(entry, superblock_),
                                                   position, header_, superblock_, location_.slot)
                              : encode_log_entry(entry, superblock_));
+  head_entry_position_ = position;
   head_position_ += encoded.size();
   const uint64_t used_size = head_position_ - header_.tail_position;
   CHECK(used_size <= ring_size);
@@ -715,12 +716,20 @@ bool WriteAheadLog::needs_early_checkpoint() const {
          logged_regions_.size() > budget_.region_count / 2;
 }
 
+Task<Result<>> WriteAheadLog::check_disk_not_restored() {
+  const bool may_be_overwritten =
+      head_position_ - trimmed_entry_position_ > get_log_copy_distance(superblock_);
+  return check_not_restored(
+      location_, header_,
+      may_be_overwritten ? std::nullopt : std::optional(trimmed_entry_position_));
+}
+
 // Other nodes go on from what this one has written, so it watches for a restore while it is idle.
 Task<Result<>> WriteAheadLog::wait_for_entry() {
   while (head_position_ == header_.tail_position) {
     if (!co_await checkpointer_wakeup_.wait_until(environment_.loop.get_time() +
                                                   kCheckpointInterval)) {
-      CO_TRY(co_await check_not_restored(location_, header_));
+      CO_TRY(co_await check_disk_not_restored());
     }
   }
   co_return {};
@@ -760,11 +769,12 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   LogHeader header = header_;
   header.tail_position = head_position_;
   header.tail_sequence = next_sequence_;
+  const uint64_t entry_position = head_entry_position_;
   std::vector<SectorPtr> sectors = overwritten_sectors_;
   std::ranges::copy(std::views::values(unwritten_), std::back_inserter(sectors));
   std::vector<Task<Result<>>> steps;
   steps.push_back(write_home_in_batches(std::move(sectors)));
-  steps.push_back(check_not_restored(location_, header_));
+  steps.push_back(check_disk_not_restored());
   CO_TRY(co_await run_all(environment_.loop, std::move(steps)));
   CO_TRY(co_await wait_until_durable(header.tail_sequence - 1));
   if (head_position_ - header_.tail_position > get_log_ring_size(superblock_) / 4) {
@@ -774,6 +784,7 @@ Task<Result<>> WriteAheadLog::write_checkpoint() {
   CO_TRY(co_await device_.write_sector(superblock_.get_log_offset(location_.slot),
                                        {MetadataType::kLogHeader, 0, encode_log_header(header)}));
   header_ = std::move(header);
+  trimmed_entry_position_ = entry_position;
   erase_if(logged_regions_,
            [this](const auto& region) { return region.second < header_.tail_sequence; });
   committer_wakeup_.notify_all();

@@ -231,6 +231,7 @@ class WriteAheadLog {
   Task<Result<>> write_all_home(std::vector<SectorPtr> sectors);
   void start_home_writes(std::vector<SectorPtr> sectors);
   Task<Result<>> write_prerequisites(std::span<const SectorPtr> sectors);
+  Task<Result<>> check_disk_not_restored();
   Task<> run_home_write(std::vector<SectorPtr> sectors);
 
   Environment environment_;
@@ -266,6 +267,8 @@ class WriteAheadLog {
   CommitSharing sharing_;
   LogHeader header_;  // As on the disk.
   uint64_t head_position_ = 0;
+  uint64_t head_entry_position_ = 0;     // The start of the entry before the head.
+  uint64_t trimmed_entry_position_ = 0;  // The start of the entry before the tail.
   uint64_t next_sequence_ = 1;
   uint64_t durable_sequence_ = 0;
   uint64_t change_sequence_ = 0;     // Of the last entry with a change.

@@ -1,4 +1,6 @@
 // Damage and lost writes in the header and the bitmaps of an allocation group.
+#include <gtest/gtest-spi.h>
+
 #include "format/group.h"
 #include "fs/damage/scrubber.h"
 #include "fs/damage_fixture.h"
@@ -55,6 +57,15 @@ TEST_F(GroupHeaderTest, StaleBitmapWithItsStaleHeaderIsNotUsed) {
   lose_writes(get_header_offset());
   expect_new_file_to_spare_old_one();
   EXPECT_THAT(stop_and_check_volume().to_string(), testing::HasSubstr("does not match the sums"));
+}
+
+// Expected failure: a known issue.
+TEST_F(GroupHeaderTest, StaleBitmapWithBothStaleHeadersIsNotUsed) {
+  expects_clean_volume_ = false;
+  for (const uint64_t offset : {get_bitmap_offset(), get_header_offset(), get_copy_offset()}) {
+    lose_writes(offset);
+  }
+  EXPECT_NONFATAL_FAILURE(expect_new_file_to_spare_old_one(), "has_content");
 }
 
 TEST_F(GroupHeaderTest, EitherCopyOfTheHeaderRestoresTheOther) {

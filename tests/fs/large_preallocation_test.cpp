@@ -62,5 +62,21 @@ TEST_P(LargePreallocationTest, RepeatedTruncationsDoNotStarveIt) {
   EXPECT_OK(preallocation.wait_for_result());
 }
 
+TEST_P(LargePreallocationTest, UnmountLeavesItsRemovalToAnotherNode) {
+  cluster_->get_disk().set_latency(100us, 100us);
+  const FreeSpace free_space = get_free_space(1);
+  const InodeId id = require_value(get_node(0).create_file("/large"));
+  ASSERT_OK(get_node(0).run_task(get_node(0).get_mount().change_range(
+      id, {.size = kTiB, .allocates_space = true, .extends_file = true})));
+  ASSERT_OK(get_node(0).unlink_file("/large"));
+  cluster_->get_disk().set_latency(200ms, 1ms);
+  get_node(0).close_file(id);
+  EXPECT_OK(get_node(0).stop());
+  cluster_->get_disk().set_latency(100us, 100us);
+  EXPECT_TRUE(wait_for_free_space(1, free_space));
+  EXPECT_OK(get_node(1).run_task(get_node(1).get_mount().change_range(
+      file_, {.size = 3 * kTiB / 2, .allocates_space = true})));
+}
+
 }  // namespace
 }  // namespace rollfs

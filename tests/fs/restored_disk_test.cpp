@@ -1,4 +1,6 @@
 // An earlier image of the disk is restored while the nodes stay mounted.
+#include <gtest/gtest-spi.h>
+
 #include "fs/filesystem_fixture.h"
 #include "fsck/repair.h"
 
@@ -7,10 +9,11 @@ namespace {
 
 constexpr uint64_t kVolumeSize = 64 * kMiB;
 
-class RestoredDiskTest : public FilesystemTest {
+// The parameter is the disk format.
+class RestoredDiskTest : public FilesystemTest, public testing::WithParamInterface<uint32_t> {
  protected:
   void SetUp() override {
-    start_cluster({.disk = {.size = kVolumeSize}});
+    start_cluster({.disk = {.size = kVolumeSize}, .format = GetParam()});
     ASSERT_OK(get_node(1).write_file("/old", "old"));
     cluster_->advance_clock(3s);
     image_ = cluster_->get_disk().read_image(0, kVolumeSize);
@@ -18,28 +21,49 @@ class RestoredDiskTest : public FilesystemTest {
     cluster_->advance_clock(3s);
   }
 
+  void expect_stop_until_repair() {
+    cluster_->advance_clock(5s);
+    for (const size_t index : {0, 1, 2}) {
+      EXPECT_FALSE(get_node(index).is_serving());
+    }
+    cluster_->kill_all_nodes();
+    ASSERT_EQ(get_error_code(get_node(0).start()), kErrorCorrupt);
+
+    SimulatedProcess& tool = cluster_->get_tool_process();
+    const auto device = cluster_->get_disk().open_device(tool);
+    ASSERT_OK(
+        cluster_->get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
+    ASSERT_OK(get_node(0).start());
+    EXPECT_TRUE(has_content(get_node(0).read_file("/old"), "old"));
+  }
+
   Bytes image_;
 };
 
-TEST_F(RestoredDiskTest, NextCheckpointStopsAllNodesUntilARepair) {
+INSTANTIATE_TEST_SUITE_P(Format, RestoredDiskTest, testing::Values(1, 2));
+
+TEST_P(RestoredDiskTest, NextCheckpointStopsAllNodesUntilARepair) {
   cluster_->get_disk().write_image(0, image_);
   std::ignore = get_node(1).write_file("/later", "later");
-  cluster_->advance_clock(5s);
-  for (const size_t index : {0, 1, 2}) {
-    EXPECT_FALSE(get_node(index).is_serving());
-  }
-  cluster_->kill_all_nodes();
-  ASSERT_EQ(get_error_code(get_node(0).start()), kErrorCorrupt);
-
-  SimulatedProcess& tool = cluster_->get_tool_process();
-  const auto device = cluster_->get_disk().open_device(tool);
-  ASSERT_OK(
-      cluster_->get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
-  ASSERT_OK(get_node(0).start());
-  EXPECT_TRUE(has_content(get_node(0).read_file("/old"), "old"));
+  expect_stop_until_repair();
 }
 
-TEST_F(RestoredDiskTest, StaleLogHeaderAloneStopsNoNode) {
+TEST_P(RestoredDiskTest, IsNoticedAfterTheOnlyWriterHasLeft) {
+  ASSERT_OK(get_node(1).stop());
+  cluster_->advance_clock(3s);
+  cluster_->get_disk().write_image(0, image_);
+  expect_stop_until_repair();
+}
+
+// Expected failure: a known issue.
+TEST_P(RestoredDiskTest, NoWriteSucceedsAfterARestore) {
+  const InodeId file = require_value(get_node(1).open_file("/new"));
+  cluster_->get_disk().write_image(0, image_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_node(1).write_data(file, 0, "later")), "write_data");
+  expect_stop_until_repair();
+}
+
+TEST_P(RestoredDiskTest, StaleLogHeaderAloneStopsNoNode) {
   const uint64_t offset =
       cluster_->get_superblock().get_log_offset(get_node(1).get_status().id.value().slot);
   cluster_->get_disk().write_image(offset, ByteSpan(image_).subspan(offset, kBlockSize));

@@ -2,6 +2,8 @@
 #include <numeric>
 
 #include "fs/filesystem_fixture.h"
+#include "fs/volume.h"
+#include "node/incarnation.h"
 #include "rpc/protocol_version.h"
 #include "sim/resumption_count.h"
 
@@ -96,6 +98,35 @@ TEST_F(SlotTableTest, GrowsIntoTheReserveIfEveryInodeIsUsed) {
     ASSERT_TRUE(wait_for_free_space(0, empty_space));
     cluster_->advance_clock(3s);
   }
+}
+
+// Otherwise the node would be evicted as stuck if the waiting call held a lock.
+TEST_F(SlotTableTest, WaitForRoomIsAWaitForOtherNodes) {
+  start_cluster({.node_count = 1});
+  SimulatedNode& node = get_node(0);
+  LockManager& locks = node.get_daemon().find_incarnation()->get_locks();
+  std::vector<InodeId> files;
+  while (files.size() < 45'000) {
+    files.push_back(require_value(node.create_file(fmt::format("/{}", files.size()))));
+  }
+  std::vector<LockGuard> guards;  // They keep the table from growing.
+  guards.reserve(cluster_->get_superblock().group_count);
+  for (GroupIndex group = 0; group < cluster_->get_superblock().group_count; ++group) {
+    guards.push_back(require_value(node.run_task(
+        locks.acquire(make_lock_name(LockType::kGroup, group), LockMode::kExclusive))));
+  }
+  for (size_t index = 0; probes_.get_count("fs.slot_table_congested") == 0; ++index) {
+    ASSERT_LT(index, files.size());
+    const std::string name = std::to_string(index);
+    const PendingCall call(node, node.get_mount().unlink(kRootInode, name));
+    ASSERT_TRUE(cluster_->get_simulator().run_until(
+        [&] { return call.is_finished() || probes_.get_count("fs.slot_table_congested") > 0; },
+        10s));
+  }
+  EXPECT_THAT(locks.take_wait_snapshot().remote_waits,
+              testing::Contains(testing::Field(&WaitRecord::name, LockName{})));
+  guards.clear();
+  cluster_->advance_clock(5s);
 }
 
 TEST_F(SlotTableTest, GrowsWithItsOrphans) {

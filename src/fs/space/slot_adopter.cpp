@@ -225,12 +225,23 @@ Task<Result<>> SlotAdopter::adopt_assigned_slots() {
   co_return first_error;
 }
 
+// A node notices a restored disk by the entries of its own log. This one stands for the changes in
+// the log of a member that has left.
+void SlotAdopter::log_departure() {
+  const View& view = *volume_.view;
+  const std::vector<NodeId> previous_ids = std::exchange(member_ids_, view.get_member_ids());
+  if (view.coordinator.slot == volume_.slot && !std::ranges::includes(member_ids_, previous_ids)) {
+    volume_.log.rewrite_retained_sector(volume_.superblock.get_slot_header_offset(volume_.slot));
+  }
+}
+
 Task<> SlotAdopter::run() {
   while (true) {
     while (!std::exchange(is_scan_due_, false)) {
       co_await view_changed_.wait();
     }
     Mutex::Guard guard = co_await scan_mutex_.lock();
+    log_departure();
     if (const Result<> result = co_await adopt_assigned_slots(); !result) {
       guard.reset();
       is_scan_due_ = true;
@@ -282,6 +293,7 @@ void SlotAdopter::restore_state(SnapshotReader& reader) {
 }
 
 Task<> SlotAdopter::stop() {
+  space_.begin_stop();
   // This can take long, and the other members rely on the scan for as long as this one is in the
   // view.
   co_await orphans_.drain_orphans(kDrainIdleTimeout);

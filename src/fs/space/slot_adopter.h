@@ -36,6 +36,7 @@ class SlotAdopter : private LockHooks {
   Task<Result<>> adopt_slot(SlotIndex slot);
   Task<Result<>> adopt_assigned_slots();
   Task<Result<>> adopt_unlocked_slots();
+  void log_departure();
   Task<> run();
 
   Volume& volume_;
@@ -48,6 +49,7 @@ class SlotAdopter : private LockHooks {
   LockGuard own_slot_guard_;
   LockGuard stop_guard_;
   std::set<RecordNumber> excess_orphans_;  // Adopted while this node's table was nearly congested.
+  std::vector<NodeId> member_ids_;         // As of the last scan.
   bool is_scan_due_ = true;
   Mutex scan_mutex_;  // Keeps stop() from cancelling a scan.
   WaitQueue view_changed_;

@@ -41,6 +41,8 @@ constexpr Duration kMaxCongestionDuration = 60s;
 constexpr Duration kReclaimDuration = 2s;
 constexpr Duration kAdoptionTimeout = 10s;
 constexpr Duration kRecoveryRetryInterval = 200ms;
+// Half of the timeout of an unmount. The adopter of the slot returns the remaining blocks.
+constexpr Duration kMaxFinalReturnDuration = 30s;
 
 // How full the slot table may be, in eighths, and how long an operation waits for that. Creation
 // stops first, so that files can still be unlinked, and unlinking before the reclaim that makes
@@ -139,10 +141,20 @@ void SpaceManager::apply_view() {
   volume_.log.set_redirection_budget(compute_redirection_budget(*volume_.view, volume_.superblock));
 }
 
+void SpaceManager::begin_stop() {
+  return_deadline_ = volume_.get_loop().get_time() + kMaxFinalReturnDuration;
+}
+
+bool SpaceManager::is_return_overdue() {
+  return volume_.get_loop().get_time() >= return_deadline_ &&
+         (blocks_.has_unusable_ranges() ||
+          blocks_.get_available_count() > block_batch_size_ * kMaxBatchesPerPool);
+}
+
 Task<Result<>> SpaceManager::return_surplus_blocks() {
   const uint64_t keep_count = block_batch_size_ * kMaxBatchesPerPool;
   for (bool has_returned = true;
-       has_returned &&
+       has_returned && !is_return_overdue() &&
        (blocks_.get_available_count() + blocks_.get_quarantined_count() > keep_count ||
         blocks_.has_unusable_ranges());) {
     const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
@@ -733,7 +745,7 @@ Task<Result<>> SpaceManager::return_all() {
   if (blocks_.get_quarantined_count() > 0) {
     CO_TRY(co_await volume_.log.checkpoint());
   }
-  for (bool has_returned = true; has_returned;) {
+  for (bool has_returned = true; has_returned && !is_return_overdue();) {
     has_returned = CO_TRY(co_await return_blocks(0, 0));
   }
   CO_TRY(co_await return_records(0));
@@ -751,6 +763,7 @@ Result<> SpaceManager::check_retention_capacity() const {
 
 Task<Result<>> SpaceManager::wait_for_table_capacity(SpacePriority priority) {
   count_probe("fs.slot_table_congested");
+  const WaitLedger::Entry wait = add_remote_wait(volume_);  // Other nodes can hold the orphans.
   const TimePoint start_time = volume_.get_loop().get_time();
   while (is_table_congested(priority)) {
     // No wait ends the congestion of a full volume, and the caller can hold locks.

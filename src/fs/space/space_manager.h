@@ -40,6 +40,8 @@ class SpaceManager : private LockHooks {
 
   void start();
   void apply_view();
+  // Limits the time for the returns of the next two. A large remainder stays in the slot table.
+  void begin_stop();
   // Returns the blocks of a large removal to the groups. Other operations can run meanwhile.
   Task<Result<>> return_surplus_blocks();
   // Ends the background work and returns all unused space to the groups.
@@ -182,6 +184,7 @@ class SpaceManager : private LockHooks {
   Task<Result<bool>> return_blocks(uint64_t keep_count, size_t max_fragment_count);
   Task<Result<>> return_records(size_t keep_count);
   Task<Result<>> return_all();
+  bool is_return_overdue();
   [[nodiscard]] bool is_table_congested(SpacePriority priority) const;
   Task<Result<>> wait_for_table_capacity(SpacePriority priority);
 
@@ -215,6 +218,7 @@ class SpaceManager : private LockHooks {
   uint64_t recall_count_ = 0;
   std::array<FailedRecall, 2> failed_recalls_{};  // By UnitKind: the last one for kGrowth.
   TimePoint shortage_expiry_ = TimePoint::min();
+  TimePoint return_deadline_ = TimePoint::max();
   WaitQueue recall_started_;
   Mutex removal_mutex_;  // Lets one removal at a time queue for `refill_mutex_`.
   Mutex refill_mutex_;
