@@ -6,6 +6,9 @@
 
 **Cause:** Every descriptor that was open at the loss counts, since its process can have mapped the file through another one.
 
-**Fix:** None was tried. The check stays, because the bug that it fixes was a silent loss.
+**Fix:** Each mapping that can store holds a descriptor with `O_RDWR`. The daemon counts those at the loss, and subtracts each that is released after its error has reached a caller.
+At 0, no other descriptor counts. Without a count, as after a restart of the daemon, all do as before.
 
-**Test:** The scenario (an expected failure).
+**Cost:** None.
+
+**Test:** `regressions/mapping/bystander_blocks_reads.py`.

@@ -11,7 +11,7 @@ required a remaining mapping, so it missed a descriptor with `O_RDONLY` or `O_WR
 readers fail. The decision waits for the RELEASE because each child process discards the errors of the descriptors that it inherits. The scan ignores `O_PATH`, and the
 check of an exit needs no mapping.
 
-**Still open:** RELEASE is asynchronous, so a reader directly after `dup2` can precede the mark, and a live upgrade or a crash of the daemon before the RELEASE forgets the failed FLUSH.
+**Still open:** RELEASE is asynchronous, so a reader directly after `dup2` can precede the mark.
 The same tester found the losses for [a name](shared_memory_name_hides_lost_stores.md) and in [a chroot](chroot_hides_lost_stores.md).
 
 **Cost:** Nothing without a loss. After one, each failing FLUSH waits for a read of `/proc`, and one in `execve` for the timeout of 3 s. The failed `close` of an

@@ -157,8 +157,16 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
 }
 
 Result<> StoreErrors::check_request(const Request& request) const {
-  return request.is_page_read()
-             ? check_descriptor(request.header.nodeid, request.get_argument<fuse_read_in>().fh)
+  const KernelInodeId inode = request.header.nodeid;
+  const uint32_t opcode = request.header.opcode;
+  if (opcode != FUSE_READ && opcode != FUSE_COPY_FILE_RANGE) {
+    return {};
+  }
+  const uint64_t file_handle = opcode == FUSE_READ
+                                   ? request.get_argument<fuse_read_in>().fh
+                                   : request.get_argument<fuse_copy_file_range_in>().fh_in;
+  return request.is_page_read() || (has_lost_mapped_stores(inode) && has_unnotified_writer(inode))
+             ? check_descriptor(inode, file_handle)
              : Result<>();
 }
 

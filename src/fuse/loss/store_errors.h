@@ -76,7 +76,9 @@ class StoreErrors {
   // Precedes the error reply to a FLUSH of a file with has_lost_mapped_stores().
   Task<> record_failed_close(KernelInodeId inode, uint64_t file_handle, uint32_t thread_id);
   // For RELEASE. The loss is unnoticed if the callers of all failed FLUSHes can have missed it.
-  void record_release(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags = 0);
+  void record_release(KernelInodeId inode, uint64_t file_handle);
+  // Follows it if the descriptor has O_RDWR.
+  void record_writer_release(KernelInodeId inode);
   // Call it when the caller of a FLUSH ignores its result.
   void record_unchecked_close(KernelInodeId inode, uint64_t file_handle);
   // Call it when a process is terminated for lost stores to `id`.
@@ -108,7 +110,8 @@ class StoreErrors {
   // that was open then. A close() must not consume the error: each child process closes the
   // descriptor too, at its exec(), and ignores the result.
   [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
-  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS.
+  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS, and to any other read of
+  // a process that can have made the lost stores.
   [[nodiscard]] Result<> check_request(const Request& request) const;
   // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
   [[nodiscard]] Result<> check_publication(InodeId id) const;
@@ -150,7 +153,17 @@ class StoreErrors {
     uint32_t unnotified_count = 0;  // Lowered by the RELEASE of one whose error a caller has got.
   };
 
+  struct Release {
+    KernelInodeId inode = 0;
+    uint64_t file_handle = 0;
+    bool is_noticed = false;  // As in `failed_closes_`.
+  };
+
   void count_writers(KernelInodeId inode);
+  // While this is true, the process of any descriptor can have mapped the file through another one.
+  [[nodiscard]] bool has_unnotified_writer(KernelInodeId inode) const {
+    return !writers_.contains(inode) || writers_.at(inode).unnotified_count > 0;
+  }
   // Gives `tag` a value, unless it has one. `key` is that of its EntryKind::kMountTag.
   void initialize_tag(uint32_t& tag, uint64_t key);
   // `inode` is 0 if the kernel does not know `id`.
@@ -192,6 +205,7 @@ class StoreErrors {
   std::map<std::pair<KernelInodeId, uint64_t>, bool> failed_closes_;
   // Without an entry, as after a restart, any of them can be unnotified.
   std::map<KernelInodeId, Writers> writers_;
+  Release last_release_;
   bool is_stopping_ = false;
   LostStoreSignaler signaler_;
   LossReports reports_{table_};

@@ -1,6 +1,4 @@
 // The part of StoreErrors that fails the readers of a file whose writer learns nothing of its loss.
-#include <fcntl.h>
-
 #include "base/log.h"
 #include "fs/shared_memory/shared_memory_formats.h"
 #include "fuse/loss/store_errors.h"
@@ -75,25 +73,34 @@ Task<> StoreErrors::record_failed_close(KernelInodeId inode, uint64_t file_handl
 }
 
 // A child process discards the errors of its inherited descriptors, so only the RELEASE decides.
-void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle, uint32_t open_flags) {
+void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle) {
   const auto close = failed_closes_.extract({inode, file_handle});
   if (close && !close.mapped()) {
     record_unchecked_close(inode, file_handle);
   }
-  if (const auto writers = writers_.find(inode);
-      writers != writers_.end() && writers->second.unnotified_count > 0 &&
-      (open_flags & O_ACCMODE) == O_RDWR &&
-      decode_file_handle(file_handle).serial_number < writers->second.handle_limit &&
-      ((close && close.mapped()) || check_descriptor(inode, file_handle))) {
+  last_release_ = {inode, file_handle, close && close.mapped()};
+}
+
+void StoreErrors::record_writer_release(KernelInodeId inode) {
+  const Release release = std::exchange(last_release_, {});
+  if (release.inode != inode || !has_lost_mapped_stores(inode)) {
+    return;
+  }
+  const bool is_notified = release.is_noticed || check_descriptor(inode, release.file_handle);
+  const auto writers = writers_.find(inode);
+  if (writers == writers_.end()) {
+    // A mapping can delay the RELEASE beyond the daemon that has failed the FLUSHes.
+    if (!is_notified) {
+      record_unnoticed_loss(table_.get_inode(inode).id);
+    }
+  } else if (is_notified && writers->second.unnotified_count > 0 &&
+             decode_file_handle(release.file_handle).serial_number < writers->second.handle_limit) {
     --writers->second.unnotified_count;
   }
 }
 
-// The process can have mapped the file through another descriptor, unless all those are notified.
 void StoreErrors::record_unchecked_close(KernelInodeId inode, uint64_t file_handle) {
-  const auto writers = writers_.find(inode);
-  if (!check_descriptor(inode, file_handle) &&
-      (writers == writers_.end() || writers->second.unnotified_count > 0)) {
+  if (!check_descriptor(inode, file_handle) && has_unnotified_writer(inode)) {
     record_unnoticed_loss(table_.get_inode(inode).id);
   }
 }
@@ -108,7 +115,7 @@ void StoreErrors::count_writers(KernelInodeId inode) {
     writers_[inode] = {state.next_handle_number, state.read_write_count};
   } else if (writers != writers_.end() &&
              (is_first_loss || writers->second.handle_limit != state.next_handle_number)) {
-    writers_.erase(writers);
+    writers->second.unnotified_count = UINT32_MAX;
   }
 }
 

@@ -61,10 +61,14 @@ void WritablePages::add_descriptor(KernelInodeId inode, uint32_t flags, uint32_t
 }
 
 void WritablePages::remove_descriptor(KernelInodeId inode, uint32_t flags) {
-  if (allows_stores(flags) && services_.writer.has_released_mappings(inode)) {
+  if (!allows_stores(flags)) {
+    return;
+  }
+  services_.errors.record_writer_release(inode);
+  if (services_.writer.has_released_mappings(inode)) {
     services_.writer.record_departure(inode);
   }
-  if (!allows_stores(flags) || --services_.table.get_inode(inode).read_write_count > 0) {
+  if (--services_.table.get_inode(inode).read_write_count > 0) {
     return;
   }
   users_.erase(inode);
