@@ -110,8 +110,8 @@ class StoreErrors {
   // that was open then. A close() must not consume the error: each child process closes the
   // descriptor too, at its exec(), and ignores the result.
   [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
-  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS, and to any other read of
-  // a process that can have made the lost stores.
+  // Applies check_descriptor() to a page READ, whose failure raises SIGBUS, and to any other read
+  // of a process that can have made the lost stores.
   [[nodiscard]] Result<> check_request(const Request& request) const;
   // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
   [[nodiscard]] Result<> check_publication(InodeId id) const;

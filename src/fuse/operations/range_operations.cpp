@@ -1,17 +1,39 @@
 #include <linux/falloc.h>
 #include <unistd.h>
 
+#include "format/superblock.h"
+#include "fs/damage_report.h"
 #include "fuse/caller/request_caller.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {
+namespace {
+
+// Reports the rest of the file as data, so that the error comes from a read. After a failed seek,
+// or without a hole after offset 0, GNU tar scans the file and takes a failed read for its end. So
+// the last block is a range of its own.
+uint64_t seek_in_damaged_file(uint64_t offset, SeekTarget target, uint64_t size) {
+  if (target == SeekTarget::kData) {
+    return offset;
+  }
+  return offset == 0 && size > kBlockSize ? (size - 1) / kBlockSize * kBlockSize : size;
+}
+
+}  // namespace
 
 // The kernel sends only SEEK_DATA and SEEK_HOLE.
 Task<Result<Reply>> Operations::seek(Request& request) {
   const auto input = request.get_argument<fuse_lseek_in>();
   const InodeId id = CO_TRY(resolve_open_file(request.header.nodeid, input.fh));
-  const uint64_t offset = CO_TRY(co_await filesystem_.seek(
-      id, input.offset, input.whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole));
+  const SeekTarget target = input.whence == SEEK_DATA ? SeekTarget::kData : SeekTarget::kHole;
+  Result<uint64_t> result = co_await filesystem_.seek(id, input.offset, target);
+  if (!result && is_damage(result.error())) {
+    const uint64_t size = CO_TRY(co_await filesystem_.get_attributes(id)).size;
+    if (input.offset < size) {
+      result = seek_in_damaged_file(input.offset, target, size);
+    }
+  }
+  const uint64_t offset = CO_TRY(result);
   co_return Reply{.body = fuse_lseek_out{.offset = offset}};
 }
 

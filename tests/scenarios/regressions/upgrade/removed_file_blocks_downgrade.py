@@ -4,6 +4,7 @@ Node 1 is evicted while a job has a store in a shared mapping. The job ends, and
 removed. --control calls fsync on the file before the removal.
 """
 
+import errno
 import os
 import subprocess
 import sys
@@ -39,7 +40,10 @@ def main() -> int:
             cluster.control_node(1, "reconnect-disk")
             time.sleep(3)
             cluster.wait_until_healthy()
-        assert read_file(cluster.get_path(0, "frame")) == b"old", "the store was not lost"
+        try:
+            assert read_file(cluster.get_path(0, "frame")) == b"old", "the store was not lost"
+        except OSError as error:  # The job has exited with status 0, so its readers get the error.
+            assert error.errno == errno.EIO, f"the read has failed with {error}"
         if "--control" in sys.argv:
             subprocess.run(["sync", path], check=False)
         os.unlink(path)
