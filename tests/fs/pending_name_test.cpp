@@ -375,13 +375,15 @@ TEST_P(RecordReservePendingNameTest, ListingSplitsABucketRepeatedlyWithoutAFreeI
   for (uint64_t count = get_free_space(0).record_count * 9 / 10; count > 0; --count) {
     ASSERT_OK(create_file());
   }
+  create_pending_name(names.back());
+  const ProbeCounter probes;
   for (const std::string& name : std::span(names).first(stored_count)) {
     ASSERT_OK(get_node(0).create_symlink("/shared/" + name, "target"));
   }
-  create_pending_name(names.back());
   Filesystem& mount = get_node(0).get_mount();
   while (get_node(0).run_task(mount.create_temporary_file(kRootInode, make_scratch_file()))) {
   }
+  ASSERT_EQ(probes.get_count("fs.pending_name_inserted"), 0);
   PendingCall listing(get_node(2), get_node(2).get_mount().read_directory(directory_, 0, 100));
   ASSERT_TRUE(cluster_->wait_until([&] { return listing.is_finished(); }, 30s));
   EXPECT_EQ(require_value(listing.wait_for_result()).size(), names.size() + 2);

@@ -89,6 +89,7 @@ INSTANTIATE_TEST_SUITE_P(NodeCount, LargeClusterDiskOutageTest, testing::Values(
 // The last node is not in the sample of node 0.
 TEST_P(LargeClusterDiskOutageTest, NodeThatWasEvictedWithItsWholeSampleFailsCalls) {
   const auto set_disks_lost = [this](bool is_lost) {
+    cluster_->set_node_isolated(GetParam() - 1, is_lost);
     for (size_t index = 0; index + 1 < GetParam(); ++index) {
       cluster_->get_disk().set_disk_lost(is_lost, get_node(index).get_host());
     }

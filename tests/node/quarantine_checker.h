@@ -39,6 +39,7 @@ inline Result<> check_quarantine(const View& view, const Superblock& superblock)
 }
 
 // Each write that the disk still holds must be to withheld space or to the home of a redirection.
+// A withheld log includes its redirected parts, which the next member of the slot moves again.
 // The superblocks, the views and the heartbeats have their own protection.
 inline Result<> check_held_writes(const std::vector<ImageRange>& writes, const View& view,
                                   const Superblock& superblock) {
@@ -47,6 +48,14 @@ inline Result<> check_held_writes(const std::vector<ImageRange>& writes, const V
   std::ranges::copy(view.quarantine.withheld_ranges, std::back_inserter(unused_ranges));
   std::ranges::copy_if(view.quarantine.redirections, std::back_inserter(unused_ranges),
                        [](const Redirection& range) { return range.location != range.offset; });
+  for (SlotIndex slot = 0; slot < view.used_slot_count; ++slot) {
+    const DiskRange log_range{superblock.get_log_offset(slot), superblock.log_size};
+    if (view.find_member_in_slot(slot) == nullptr &&
+        !find_overlaps(view.quarantine.withheld_ranges, log_range).empty()) {
+      std::ranges::copy(list_locations(view.quarantine.redirections, log_range),
+                        std::back_inserter(unused_ranges));
+    }
+  }
   unused_ranges = merge_ranges(std::move(unused_ranges));
   for (const ImageRange& write : writes) {
     if (!list_gaps(unused_ranges, {write.offset, write.size}).empty()) {

@@ -117,9 +117,19 @@ class StuckHolderTest : public testing::Test, private LockHooks {
     request_lock(make_lock_name(LockType::kInode, file.number));
   }
 
-  Task<> contend_for_lock(size_t index) {
+  Task<> contend_for_lock(size_t index, LockName name) {
     while (true) {
-      co_await run_under_lock(index, kSecondLock, sleep_on_node(index, 3s));
+      co_await run_under_lock(index, name, sleep_on_node(index, 2s));
+    }
+  }
+
+  // kRoot always has a wait of over 1 s afterward.
+  void start_contention() {
+    for (const LockName name : {kFirstLock, kSecondLock}) {
+      for (const size_t index : {kRoot, kIntermediate, kBystander, kCoordinator}) {
+        start_task(index, contend_for_lock(index, name));
+      }
+      cluster_.advance_clock(4s);
     }
   }
 
@@ -287,18 +297,13 @@ TEST_F(StuckHolderTest, DiskCommandsDoNotHideABlockedKernel) {
 
 // Expected failure: a known issue.
 TEST_F(StuckHolderTest, WaitsForAnotherLockDelayNoEviction) {
-  for (const size_t index : {kRoot, kIntermediate, kBystander, kCoordinator}) {
-    start_task(index, contend_for_lock(index));
-  }
+  start_contention();
   block_kernel_of_root();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_grant(30s)), "wait_for_grant");
 }
 
 TEST_F(StuckHolderTest, WaitsForAnotherLockDoNotHideABlockedKernel) {
-  for (const size_t index : {kRoot, kIntermediate, kBystander}) {
-    start_task(index, contend_for_lock(index));
-    start_task(index, contend_for_lock(index));
-  }
+  start_contention();
   block_kernel_of_root();
   EXPECT_TRUE(wait_for_grant(90s));
   EXPECT_EQ(describe_evictions(), "node3 stuck;");
