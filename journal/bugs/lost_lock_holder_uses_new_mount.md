@@ -9,8 +9,13 @@
 **Fix:** Each locked file has an empty marker file in `/run/rollfs-locks`. A new mount at the same path scans the processes for the marked files of mounts without a daemon,
 and denies them as after a rejoin. Denying every process with any descriptor of a dead mount needs no markers, but would deny each dispatcher with a log on the volume.
 
-Not covered: a mount at another path, an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
+A marker also names its volume, so a new mount at another path counts the mounts of that volume that have ended or are in no mount table of its own. A running one is another node.
+
+Markers used to stay after a kill until a mount at the same path, and after a return to 1.3.0, which made a running mount look ended. Any new daemon now removes those whose device is absent from
+`/sys/class/bdi`, and a predecessor removes its own if its successor has not locked their directory. One empty directory stays for each device number.
+
+Not covered: a mount that is older than the end of the other, an earlier daemon that is stopped (`known_issues/names/stopped_daemon_admits_lock_holder.py`), an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
 
 **Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. A scan of all processes if a mount finds markers.
 
-**Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`.
+**Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`, `lost_lock_holder_uses_other_path.py` and `lock_markers_are_left_behind.py`.

@@ -104,7 +104,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   session_options.mount_flags = options.mount_flags;
   session_options.request_timeout = get_request_timeout(options);
   session_options.supervisor_id = context.supervisor_id;
-  session_options.lock_marker_directory = "/run/rollfs-locks";
+  session_options.lock_markers = daemon->lock_markers_ = std::make_shared<LockMarkers>(
+      "/run/rollfs-locks", context.mountpoint, daemon->device_number_,
+      [self = daemon.get()] { return self->node_->get_status().volume_id.value_or(0); });
   session_options.isolates_workers = true;
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
                                              context.shared_state, session_options));

@@ -47,6 +47,7 @@ class Daemon {
   Reactor& get_reactor() { return *reactor_; }
   WorkerThreads& get_workers() { return workers_; }
   FuseSession& get_session() { return *session_; }
+  LockMarkers& get_lock_markers() { return *lock_markers_; }
   Node& get_node() { return *node_; }
   ControlServer& get_control_server() { return *control_server_; }
 
@@ -85,6 +86,7 @@ class Daemon {
   RecoveryMemory::Pointer recovery_memory_;  // Null if a resource limit forbids the mapping.
   bool is_state_published_ = false;
   std::vector<pid_t> crashed_process_ids_;  // Empty unless this daemon follows a crash.
+  std::shared_ptr<LockMarkers> lock_markers_;
   std::unique_ptr<FuseSession> session_;
   std::unique_ptr<Node> node_;
   std::optional<InspectionService> inspection_;

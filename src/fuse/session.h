@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/snapshot.h"
+#include "fuse/loss/lock_markers.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/handshake.h"
 #include "fuse/protocol/request_statistics.h"
@@ -38,7 +39,7 @@ struct SessionOptions {
   uint64_t mount_flags = MS_NOATIME;
   // Through which the session looks up the directories that other nodes rename.
   std::filesystem::path mountpoint;
-  std::filesystem::path lock_marker_directory;  // See LockMarkers.
+  std::shared_ptr<LockMarkers> lock_markers = std::make_shared<LockMarkers>();
   // Runs the worker process, unless `device_number` is 0.
   std::filesystem::path worker_executable = "/proc/self/exe";
 };

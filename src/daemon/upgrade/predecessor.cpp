@@ -244,6 +244,7 @@ class Predecessor {
     // An exit closes the connections to the peers only after it has freed the memory. No
     // descriptor may be closed before, because the worker threads run until then.
     daemon_.get_reactor().shut_down_connections();
+    daemon_.get_lock_markers().record_handover();
     ::_exit(EXIT_SUCCESS);
   }
 

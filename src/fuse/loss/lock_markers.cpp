@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -11,6 +12,7 @@
 #include "base/log.h"
 #include "base/parse.h"
 #include "fuse/caller/process_files.h"
+#include "node/mount_table.h"
 
 namespace rollfs {
 namespace {
@@ -23,17 +25,27 @@ struct flock make_byte_lock(int16_t type, off_t offset) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
+bool has_other_daemon(const FileDescriptor& directory, uint32_t mountpoint_checksum) {
+  struct flock lock = make_byte_lock(F_WRLCK, mountpoint_checksum);
+  return ::fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+// FUSE registers a backing device for as long as a mount, a descriptor or a mapping uses it.
+bool may_be_in_use(dev_t device) {
+  const std::string path = fmt::format("/sys/class/bdi/{}:{}", major(device), minor(device));
+  return ::access("/sys/class/bdi", X_OK) != 0 || ::access(path.c_str(), F_OK) == 0 ||
+         errno != ENOENT;
+}
+
 }  // namespace
 
 LockMarkers::LockMarkers(std::filesystem::path root_directory,
-                         const std::filesystem::path& mountpoint, dev_t device_number)
+                         const std::filesystem::path& mountpoint, dev_t device_number,
+                         std::function<VolumeId()> get_volume_id)
     : root_directory_(std::move(root_directory)),
       mountpoint_checksum_(compute_checksum(std::as_bytes(std::span(mountpoint.native())))),
-      name_prefix_(fmt::format("{:08x} ", mountpoint_checksum_)),
+      get_volume_id_(std::move(get_volume_id)),
       device_number_(device_number) {
-  if (root_directory_.empty()) {
-    return;
-  }
   // Another user who could lock a directory would hide its markers.
   ::mkdir(root_directory_.c_str(), S_IRWXU);
   ::mkdir(get_directory(device_number_).c_str(), S_IRWXU);
@@ -49,7 +61,7 @@ void LockMarkers::set_marker(InodeId file, bool is_locked) {
   if (!directory_.is_valid() || marked_files_.contains(file) == is_locked) {
     return;
   }
-  const std::filesystem::path path = get_marker_path(device_number_, file);
+  const std::filesystem::path path = get_marker_path(file);
   if (is_locked) {
     marked_files_.insert(file);
     ::mknod(path.c_str(), S_IFREG, 0);
@@ -59,20 +71,39 @@ void LockMarkers::set_marker(InodeId file, bool is_locked) {
   }
 }
 
-void LockMarkers::find_earlier_mounts() {
-  std::set<std::filesystem::path> current_paths;
-  for (const InodeId file : marked_files_) {
-    current_paths.insert(get_marker_path(device_number_, file));
-  }
-  for (const std::filesystem::path& path : list_proc_directory(get_directory(device_number_))) {
-    if (!current_paths.contains(path)) {
-      ::unlink(path.c_str());
+// Release 1.3.0 has no markers, and does not lock the directory.
+void LockMarkers::record_handover() {
+  if (is_enabled() && !has_other_daemon(directory_, mountpoint_checksum_)) {
+    for (const InodeId file : marked_files_) {
+      ::unlink(get_marker_path(file).c_str());
     }
   }
+}
+
+void LockMarkers::find_earlier_mounts() {
+  for (const Marker& marker : list_markers(device_number_)) {
+    if (!marked_files_.contains(marker.file) || marker.path != get_marker_path(marker.file)) {
+      ::unlink(marker.path.c_str());
+    }
+  }
+  const std::set<dev_t> attached_devices = list_rollfs_devices();
   for (const std::filesystem::path& directory : list_proc_directory(root_directory_)) {
     const dev_t device = parse_integer<dev_t>(directory.filename().native()).value_or(0);
-    if (device != device_number_ && !list_markers(device).empty()) {
-      earlier_mounts_[device] = open_directory(directory);
+    const std::vector<Marker> markers = list_markers(device);
+    if (device == device_number_ || markers.empty()) {
+      continue;
+    }
+    if (!may_be_in_use(device)) {
+      std::ranges::for_each(markers, [](const Marker& marker) { ::unlink(marker.path.c_str()); });
+      continue;
+    }
+    EarlierMount mount{open_directory(directory), markers.front().mountpoint_checksum};
+    // A running mount at another path is another node.
+    if (mount.mountpoint_checksum == mountpoint_checksum_ ||
+        (markers.front().volume_id == get_volume_id() &&
+         (!attached_devices.contains(device) ||
+          !has_other_daemon(mount.directory, mount.mountpoint_checksum)))) {
+      earlier_mounts_[device] = std::move(mount);
     }
   }
 }
@@ -80,46 +111,56 @@ void LockMarkers::find_earlier_mounts() {
 LockMarkers::FilesByDevice LockMarkers::take_ended_mounts() {
   FilesByDevice files;
   std::erase_if(earlier_mounts_, [&](const auto& entry) {
-    const auto& [device, directory] = entry;
-    struct flock lock = make_byte_lock(F_WRLCK, mountpoint_checksum_);
-    if (::fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) {
+    const auto& [device, mount] = entry;
+    if (has_other_daemon(mount.directory, mount.mountpoint_checksum)) {
       return false;
     }
-    if (std::set<InodeId> markers = list_markers(device); !markers.empty()) {
-      files[device] = std::move(markers);
+    for (const Marker& marker : list_markers(device)) {
+      if (marker.mountpoint_checksum == mount.mountpoint_checksum) {
+        files[device].insert(marker.file);
+      }
     }
     return true;
   });
   return files;
 }
 
+// A new mount can have reused one of the device numbers.
 void LockMarkers::remove_markers(const FilesByDevice& files) const {
   for (const auto& [device, ids] : files) {
-    for (const InodeId file : ids) {
-      ::unlink(get_marker_path(device, file).c_str());
+    const FileDescriptor directory = open_directory(get_directory(device));
+    for (const Marker& marker : list_markers(device)) {
+      if (ids.contains(marker.file) && !has_other_daemon(directory, marker.mountpoint_checksum)) {
+        ::unlink(marker.path.c_str());
+      }
     }
   }
+}
+
+VolumeId LockMarkers::get_volume_id() {
+  if (!volume_id_) {
+    volume_id_ = get_volume_id_();
+  }
+  return *volume_id_;
 }
 
 std::filesystem::path LockMarkers::get_directory(dev_t device) const {
   return root_directory_ / std::to_string(device);
 }
 
-std::filesystem::path LockMarkers::get_marker_path(dev_t device, InodeId file) const {
-  return get_directory(device) / fmt::format("{}{} {}", name_prefix_, file.number, file.generation);
+std::filesystem::path LockMarkers::get_marker_path(InodeId file) {
+  return get_directory(device_number_) / fmt::format("{:08x} {} {} {:x}", mountpoint_checksum_,
+                                                     file.number, file.generation, get_volume_id());
 }
 
-std::set<InodeId> LockMarkers::list_markers(dev_t device) const {
-  std::set<InodeId> files;
+std::vector<LockMarkers::Marker> LockMarkers::list_markers(dev_t device) const {
+  std::vector<Marker> markers;
   for (const std::filesystem::path& path : list_proc_directory(get_directory(device))) {
-    const std::string name = path.filename();
-    if (InodeId file;
-        name.starts_with(name_prefix_) &&
-        std::istringstream(name.substr(name_prefix_.size())) >> file.number >> file.generation) {
-      files.insert(file);
-    }
+    Marker& marker = markers.emplace_back(Marker{path});
+    std::istringstream(path.filename()) >> std::hex >> marker.mountpoint_checksum >> std::dec >>
+        marker.file.number >> marker.file.generation >> std::hex >> marker.volume_id;
   }
-  return files;
+  return markers;
 }
 
 }  // namespace rollfs

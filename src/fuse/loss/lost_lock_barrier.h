@@ -27,13 +27,13 @@ namespace rollfs {
 class LostLockBarrier {
  public:
   LostLockBarrier(dev_t device_number, pid_t supervisor_id, InodeTable& table,
-                  WorkerThreads& workers, ProcessWatcher processes, LockMarkers markers)
+                  WorkerThreads& workers, ProcessWatcher processes, LockMarkers& markers)
       : device_number_(device_number),
         supervisor_id_(supervisor_id),
         table_(table),
         workers_(workers),
         processes_(std::move(processes)),
-        markers_(std::move(markers)) {}
+        markers_(markers) {}
 
   // Precedes the reply that grants a lock.
   void start_monitoring();
@@ -108,7 +108,7 @@ class LostLockBarrier {
   std::optional<ForkMonitor> forks_;
   ProcessLineage lineage_{table_.get_record()};
 
-  LockMarkers markers_;
+  LockMarkers& markers_;
   bool has_read_markers_ = !markers_.is_enabled();
   std::set<KernelInodeId> locked_inodes_;
   LockMarkers::FilesByDevice ended_lock_files_;  // Of earlier mounts, until the scans end.

@@ -63,10 +63,8 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       directory_mover_({loop_, channel, workers_, table_, requests_,
                         metadata_cache_.get_name_pins(), mount_worker_}),
       references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
-      lost_locks_(
-          options_.device_number, options_.supervisor_id, table_, workers_,
-          std::move(lost_lock_holders),
-          LockMarkers(options_.lock_marker_directory, options_.mountpoint, options_.device_number)),
+      lost_locks_(options_.device_number, options_.supervisor_id, table_, workers_,
+                  std::move(lost_lock_holders), *options_.lock_markers),
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, scheduler_,
                   {std::bind_front(&PageWatcher::flush_file, &page_watcher_),
                    std::bind_front(&WritablePages::may_be_mapped, &writable_pages_),
