@@ -11,6 +11,8 @@
 
 One case remains, in 4 of 2,000 seeds. The bucket and the index are lost together, or there is a snapshot, so the repair cannot erase the bucket. It becomes readable again, the index is lost again, and every
 entry is of a file that lacks a name or has too high a link count. A name that the damage had taken then returns, within the link count. `RandomRepairTest` permits that.
+It also returns if the file has been removed from `lost+found`, since its link count was too high: `known_issues/repair/second_repair_restores_lost_name.py` is the expected failure.
+The first repair cannot erase an unreadable record whose owner it does not know, and a bucket does not name its index. That needs a new format.
 
 **Cost.** One write per dropped bucket.
 

@@ -32,4 +32,10 @@ inline void restore_project(InodeFields& fields, InodeId id, const QuotaLimits& 
   fields.project_id = key ? key->id : parent_project_id;
 }
 
+// The conversion skips the inodes of a damaged allocation group, and no quota counts them.
+inline bool is_skipped_by_conversion(const InodeFields& fields, const Superblock& superblock) {
+  return superblock.has_format_2 && !superblock.is_converting && !fields.has_format_2 &&
+         !fields.is_being_freed;
+}
+
 }  // namespace rollfs

@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include "format/record_copy.h"
+#include "format/repair_rules.h"
 #include "fsck/group_headers.h"
 #include "fsck/inode_contents.h"
 #include "fsck/repair_passes.h"
@@ -117,6 +118,9 @@ Task<Result<>> scan_group(RepairContext& context, GroupIndex group) {
 
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode) {
   add_charge(context.quota_usage, get_quota_charge(number, inode.fields));
+  if (is_skipped_by_conversion(inode.fields, context.superblock)) {
+    context.add_correction(number, "converted it to disk format 2");
+  }
   if (inode.fields.has_extents_past_end || inode.fields.has_unfinished_hole()) {
     context.slots.truncations.emplace(number, inode.fields.generation);
   }

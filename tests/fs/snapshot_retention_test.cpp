@@ -1,6 +1,7 @@
 // What changes under a snapshot retain and cost, and how its destruction frees that.
 #include <random>
 
+#include "fs/snapshot/snapshot_service.h"
 #include "fs/snapshot_tree_fixture.h"
 #include "sim_cluster/snapshot_calls.h"
 #include "wal/record_chain.h"
@@ -300,6 +301,32 @@ TEST_F(SnapshotRetentionTest, RemovalsOnAFullVolumeLeaveSpaceForADestruction) {
   ASSERT_OK(get_node(2).unlink_file("/filler"));
   cluster_->advance_clock(2s);
   EXPECT_OK(get_node(2).write_file("/new", generate_data(10 * kMiB, 2)));
+}
+
+TEST_F(SnapshotRetentionTest, WaitForADestructionSucceedsWhileAnotherListCannotGrow) {
+  start_cluster({.disk = {.size = 320 * kMiB}});
+  create_files("/files", 1200, "data");
+  const InodeId fragmented = require_value(get_node(0).create_file("/fragmented"));
+  const InodeId separator = require_value(get_node(0).create_file("/separator"));
+  for (uint64_t offset = 0; offset < 24'000 * kBlockSize; offset += kBlockSize) {
+    ASSERT_OK(get_node(0).write_data(fragmented, 2 * offset, "x"));
+    ASSERT_OK(get_node(0).write_data(separator, 2 * offset, "x"));
+  }
+  fill_volume();
+  create_snapshot("first");
+  create_snapshot("second");
+  ASSERT_OK(get_node(0).unlink_file("/fragmented"));
+  for (size_t index = 0; index < 1200; ++index) {
+    const InodeId file = require_value(get_node(0).open_file(fmt::format("/files/{}", index)));
+    std::ignore = get_node(0).truncate_file(file, 1);
+    get_node(0).close_file(file);
+  }
+  get_node(0).close_file(fragmented);
+  cluster_->advance_clock(10s);
+  destroy_snapshot("first");
+  SnapshotService& snapshots = get_filesystem(0).get_snapshots();
+  ASSERT_EQ(get_error_code(get_node(0).run_task(snapshots.wait_for_cleanup())), ENOSPC);
+  EXPECT_OK(get_node(0).run_task(snapshots.wait_for_freed_space()));
 }
 
 TEST_F(SnapshotRetentionTest, ZeroedRangeThatLosesItsSpaceToAnotherCallGivesEnospc) {

@@ -36,7 +36,11 @@ class PartChecker {
     if (!inode) {
       co_return co_await record_result(inode, DamagedStructure::kInode, "inode");
     }
-    if (inode->fields.link_count == 0) {
+    // An orphan from disk format 1 can be a temporary file, which can still get a name.
+    const bool may_need_checksums = volume_.superblock.has_unverified_data &&
+                                    S_ISREG(inode->fields.mode) && inode->fields.block_count > 0 &&
+                                    !inode->fields.is_being_freed;
+    if (inode->fields.link_count == 0 && !may_need_checksums) {
       co_return {};
     }
     const InodeFields& fields = check_.fields.emplace(inode->fields);

@@ -168,6 +168,8 @@ Task<Result<PartCheck>> ScrubPass::check_part(InodePart part) {
         CO_TRY(co_await confirm_dangling_entry(services_, id, entry));
     if (cause) {
       CO_TRY(co_await handle_damaged_inode(id, entry, *cause));
+    } else if (state_.cursors.try_emplace(entry.inode.number, 0).second) {
+      resumed_inodes_.insert(entry.inode.number);  // The scan can have passed it while damaged.
     }
   }
   if (check.damage) {

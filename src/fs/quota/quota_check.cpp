@@ -1,6 +1,8 @@
 #include "fs/quota/quota_check.h"
 
+#include "format/repair_rules.h"
 #include "fs/space/record_scan.h"
+#include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -10,21 +12,40 @@ constexpr size_t kMaxConcurrentGroupCount = 16;
 // They share their collections, each of which retries all accounts that the table cannot store.
 constexpr size_t kMaxConcurrentCorrectionCount = 64;
 
-Task<Result<QuotaUsage>> scan_usage(const Volume& volume) {
-  QuotaUsage usage;
-  const auto add_record = [&](RecordNumber number, const Metadata& record) -> Task<Result<>> {
+Task<Result<>> scan_inodes(const Volume& volume,
+                           std::function<void(RecordNumber, InodeFields)> visit_inode) {
+  const auto visit_record = [&](RecordNumber number, const Metadata& record) -> Task<Result<>> {
     if (const Result<InodeRecord> inode = decode_inode(record, volume.superblock)) {
-      add_charge(usage, get_quota_charge(number, inode->fields));
+      visit_inode(number, inode->fields);
     }
     return Result<>();
   };
   std::vector<Task<Result<>>> scans;
   scans.reserve(volume.superblock.group_count);
   for (GroupIndex group = 0; group < volume.superblock.group_count; ++group) {
-    scans.push_back(scan_group_records(volume, group, add_record));
+    scans.push_back(scan_group_records(volume, group, visit_record));
   }
-  CO_TRY(co_await run_all(volume.get_loop(), std::move(scans), kMaxConcurrentGroupCount));
+  co_return co_await run_all(volume.get_loop(), std::move(scans), kMaxConcurrentGroupCount);
+}
+
+Task<Result<QuotaUsage>> scan_usage(const Volume& volume) {
+  QuotaUsage usage;
+  CO_TRY(co_await scan_inodes(volume, [&](RecordNumber number, InodeFields fields) {
+    fields.has_format_2 |= is_skipped_by_conversion(fields, volume.superblock);
+    add_charge(usage, get_quota_charge(number, fields));
+  }));
   co_return usage;
+}
+
+// Every change converts an inode, and charges it.
+Task<Result<>> convert_inode(const NamespaceServices& services, InodeId id) {
+  const LockedInode inode = CO_TRY(co_await services.inodes.lock(id, LockMode::kExclusive));
+  if (is_skipped_by_conversion(inode->get_fields(), services.volume.superblock)) {
+    CO_TRY(co_await services.space.wait_for_admission(SpacePriority::kReclaim));
+    inode->modify_fields();
+    inode->serialize_if_dirty();
+  }
+  co_return {};
 }
 
 Task<Result<CheckedAccounts>> compare_accounts(const Volume& volume, QuotaManager& quotas) {
@@ -53,6 +74,20 @@ Task<Result<CheckedAccounts>> compare_accounts(const Volume& volume, QuotaManage
 }
 
 }  // namespace
+
+Task<Result<>> convert_skipped_inodes(const NamespaceServices& services) {
+  std::vector<InodeId> ids;
+  CO_TRY(co_await scan_inodes(services.volume, [&](RecordNumber number, InodeFields fields) {
+    if (is_skipped_by_conversion(fields, services.volume.superblock)) {
+      ids.push_back({number, fields.generation});
+    }
+  }));
+  for (const InodeId id : ids) {
+    CO_TRY(
+        co_await skip_if_freed_or_damaged("convert inode", id.number, convert_inode(services, id)));
+  }
+  co_return {};
+}
 
 Task<Result<CheckedAccounts>> check_quota_accounts(Volume& volume, QuotaManager& quotas,
                                                    bool repairs) {

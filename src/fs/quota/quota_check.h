@@ -1,6 +1,7 @@
 // Compares the quota counters of a mounted volume with its inodes.
 #pragma once
 
+#include "fs/operations/entry_operations.h"
 #include "fs/quota/quota_manager.h"
 
 namespace rollfs {
@@ -15,8 +16,11 @@ struct CheckedAccount {
 
 using CheckedAccounts = std::map<QuotaKey, CheckedAccount>;
 
-// Reads all inodes without locks. With `repairs`, it corrects the accounts that it returns as
-// wrong.
+// Converts and charges the inodes that the conversion to disk format 2 has skipped.
+Task<Result<>> convert_skipped_inodes(const NamespaceServices& services);
+
+// Reads all inodes without locks. With `repairs`, which must follow convert_skipped_inodes(), it
+// corrects the accounts that it returns as wrong.
 Task<Result<CheckedAccounts>> check_quota_accounts(Volume& volume, QuotaManager& quotas,
                                                    bool repairs);
 

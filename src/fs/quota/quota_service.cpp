@@ -312,6 +312,7 @@ Task<Result<CheckedAccounts>> QuotaService::check_accounts(bool repairs) {
   CO_TRY(check_format());
   if (repairs) {
     CO_TRY(co_await replace_damaged_quota_nodes(volume_));
+    CO_TRY(co_await convert_skipped_inodes(services_));
   }
   CheckedAccounts accounts = CO_TRY(co_await check_quota_accounts(volume_, quotas_, repairs));
   if (repairs) {

@@ -16,6 +16,15 @@ constexpr size_t kFileBatchSize = 512;
 constexpr size_t kMaxConcurrentDirectoryCount = 4;
 constexpr size_t kMaxConcurrentReadCount = 16;
 
+// No quota counts the inodes of a damaged group until a repair.
+Task<Result<>> skip_damaged_group(const Volume& volume, GroupIndex group, Task<Result<>> task) {
+  Result<> result = co_await task;
+  if (!result && result.error().code == kErrorCorrupt) {
+    volume.report_damage(make_quota_damage_report());
+  }
+  co_return co_await skip_if_freed_or_damaged("convert group", group, std::move(result));
+}
+
 // Reads only the bucket of `key`, and takes it for empty if it is damaged.
 Task<Result<EntryBatch>> read_files_of_bucket(const NamespaceServices& services, InodeId id,
                                               uint64_t key) {
@@ -80,7 +89,7 @@ Task<Result<>> RecordConverter::convert_records() {
   std::vector<Task<Result<>>> reads;
   reads.reserve(superblock.group_count);
   for (uint64_t group = 0; group < superblock.group_count; ++group) {
-    reads.push_back(skip_if_freed_or_damaged("convert group", group, list_if_used(group, groups)));
+    reads.push_back(skip_damaged_group(volume_, group, list_if_used(group, groups)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(reads), kMaxConcurrentReadCount));
 
@@ -99,8 +108,7 @@ Task<Result<>> RecordConverter::convert_records() {
     CO_TRY(co_await skip_if_freed_or_damaged("convert group", group, convert_group(group)));
   }
   for (const GroupIndex group : groups) {
-    CO_TRY(
-        co_await skip_if_freed_or_damaged("convert group", group, convert_remaining_files(group)));
+    CO_TRY(co_await skip_damaged_group(volume_, group, convert_remaining_files(group)));
   }
   scope.cancel_all();
   CO_TRY(co_await store_cursor({}));
