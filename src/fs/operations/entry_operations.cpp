@@ -361,13 +361,15 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
 }
 
 Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& services,
-                                                const AccessRules& parent, const NewFile& file) {
+                                                const AccessRules& parent, const NewFile& file,
+                                                bool replaces_charge) {
   PreparedWhiteout whiteout{make_fields(services.volume, file)};
   InodeFields& fields = whiteout.fields;
   fields.group_id =
       (parent.permissions.mode & S_ISGID) != 0 ? parent.permissions.group_id : file.group_id;
   fields.project_id = parent.project_id;
-  const QuotaCharge charge{{fields.user_id, fields.group_id, fields.project_id}, {0, 1}};
+  const QuotaCharge charge{
+      {fields.user_id, fields.group_id, replaces_charge ? 0 : fields.project_id}, {0, 1}};
   whiteout.quota = CO_TRY(co_await services.quotas.reserve(charge));
   whiteout.inode = CO_TRY(co_await prepare_inode(services, /*is_directory=*/false));
   co_return whiteout;

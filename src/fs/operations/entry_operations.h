@@ -70,7 +70,9 @@ struct PreparedWhiteout {
   NewInode inode;
 };
 
+// With `replaces_charge`, an inode leaves the project of `parent` in the same step.
 Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& services,
-                                                const AccessRules& parent, const NewFile& file);
+                                                const AccessRules& parent, const NewFile& file,
+                                                bool replaces_charge);
 
 }  // namespace rollfs

@@ -216,7 +216,11 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   }
   std::optional<PreparedWhiteout> whiteout;
   if (source.whiteout != nullptr) {
-    whiteout = CO_TRY(co_await prepare_whiteout(services, from.directory_rules, *source.whiteout));
+    const uint32_t project_id = from.directory_rules.project_id;
+    const bool leaves_project = (*from.inode)->get_fields().project_id == project_id &&
+                                source_project.project_id != project_id;
+    whiteout = CO_TRY(co_await prepare_whiteout(services, from.directory_rules, *source.whiteout,
+                                                leaves_project));
   }
   CO_TRY(co_await locks.lock_times());
 
