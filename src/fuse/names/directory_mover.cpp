@@ -391,8 +391,12 @@ void DirectoryMover::extend_deadline(const NamePin& pin, TimePoint start_time,
   };
   // The holder can also be waiting in the kernel, without a request. That ends in a deadlock only
   // through a call that waits for a move, or for a freeze that waits for the renaming node.
-  const auto may_wait_for_move = [](const PendingRequest& request) {
-    return request.state == RequestState::kWaiting || is_handle_lookup(request);
+  // Any slow call in a directory can be one, since the table may have outdated types for its names.
+  const auto may_wait_for_move = [&](const PendingRequest& request) {
+    return request.state == RequestState::kWaiting || is_handle_lookup(request) ||
+           (request.header.opcode != FUSE_GETATTR &&
+            dependencies_.table.get_inode(request.header.nodeid).is_directory &&
+            now >= request.arrival_time + kIndirectDeadlockTimeout);
   };
   const bool has_independent_holder =
       pin.is_waiting_for_lock && !is_changing_directories() && waiting_request_ids_.empty() &&
@@ -472,11 +476,17 @@ std::vector<std::vector<KernelInodeId>> DirectoryMover::list_changes(
     }
   }
   for (const PendingRequest& request : dependencies_.requests) {
+    std::vector directories = list_changed_directories(request);
+    const auto is_removed = [&](const Move* move) {
+      return directories.back() == 0 ||
+             dependencies_.table.find_inode(move->pin->directory) == directories.back();
+    };
     if (request.header.opcode == FUSE_RMDIR && min_removal_age > 0s &&
-        dependencies_.loop.get_time() < request.arrival_time + min_removal_age) {
+        dependencies_.loop.get_time() < request.arrival_time + min_removal_age &&
+        std::ranges::none_of(running_moves_, is_removed)) {
       continue;
     }
-    if (std::vector directories = list_changed_directories(request); !directories.empty()) {
+    if (!directories.empty()) {
       changes.push_back(std::move(directories));
     }
   }

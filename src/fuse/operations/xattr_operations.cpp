@@ -1,3 +1,4 @@
+#include <linux/capability.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
@@ -48,6 +49,15 @@ Result<SealState> parse_seal_state(const std::optional<std::string>& value) {
     return make_error(EINVAL);
   }
   return value == kSealedValue ? SealState::kSealed : SealState::kOnClose;
+}
+
+// For a request of user ID 0, which does not show CAP_SYS_ADMIN. A copy-up has the capabilities of
+// the mounter of its overlay. The event loop must not call it.
+bool may_read_trusted_xattrs(const fuse_in_header& header) {
+  const std::optional<fuse_in_header> thread = apply_thread_credentials(header);
+  return !thread || thread->uid != 0 ||
+         CallerPermissions(*thread).has_global_capability(CAP_SYS_ADMIN) ||
+         is_copying_up(header.pid);
 }
 
 // A `capacity` of 0 asks for the size of `text`.
@@ -148,10 +158,14 @@ Task<Result<AccessRules>> Operations::read_stored_rules(const Request& request) 
 Task<Result<Reply>> Operations::list_xattrs(Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
   const Xattrs xattrs = CO_TRY(co_await filesystem_.read_xattrs(id));
+  const bool lists_trusted_names =
+      request.header.uid == 0 &&
+      std::ranges::any_of(
+          xattrs, [](const auto& xattr) { return xattr.first.starts_with(kTrustedXattrPrefix); }) &&
+      co_await call_on_worker(workers_, std::bind_front(may_read_trusted_xattrs, request.header));
   std::string names;
   for (const auto& [name, value] : xattrs) {
-    // The request does not say whether the caller has CAP_SYS_ADMIN.
-    if (request.header.uid == 0 || !name.starts_with(kTrustedXattrPrefix)) {
+    if (lists_trusted_names || !name.starts_with(kTrustedXattrPrefix)) {
       names.append(name).push_back('\0');
     }
   }
