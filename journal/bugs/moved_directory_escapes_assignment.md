@@ -4,11 +4,11 @@
 
 **Symptom:** After the failure of the assigning node, files counted toward no quota, or the wrong one.
 
-**Cause:** A directory that already has the project of its target moves without a new walk. Only the stack in the memory of the walker knew that its entries were unfinished.
-The known case took two moves. The deletion of a quota needs only one, since the tree gets the project of its surroundings.
+**Cause:** The walk of a tree that has left the assigned one returns it to the old project. A directory of that project moves within it without a new walk. Only the stack in the memory of the walker knew that its entries were unfinished.
+A first version also covered the deletion of a quota, which was a wrong guess: its test passed without the fix, since every move in the new project schedules a walk.
 
-**Fix:** Those walks store their unfinished directories in the assignment. Scheduling a walk for every move within the two projects was rejected: a busy farm could keep the assignment from ending.
+**Fix:** The walk of a moved tree stores its unfinished directories in the assignment. Scheduling a walk for every move within the old project was rejected: a busy farm could keep the assignment from ending.
 
-**Cost:** One commit for every four directories when a quota is deleted, or a moved tree is walked again (counted). A failure while the file of the limits is full still has the bug.
+**Cost:** One commit for every four directories of a moved tree (counted). A failure while the file of the limits is full still has the bug.
 
-**Test:** `QuotaProjectTest.AssignmentOfAFailedNodeFindsADirectoryThatHasLeftItsTree`.
+**Test:** `QuotaProjectTest.AssignmentOfAFailedNodeFindsADirectoryThatHasMovedTwice`.

@@ -138,23 +138,29 @@ TEST_P(QuotaProjectTest, CoordinatorFinishesTheAssignmentOfAFailedNode) {
   EXPECT_EQ(get_error_code(get_node(2).write_file("/show/5/sub/new", "x")), EDQUOT);
 }
 
-TEST_P(QuotaProjectTest, AssignmentOfAFailedNodeFindsADirectoryThatHasLeftItsTree) {
-  const QuotaTarget outer = set_limit(make_target("/outer"), {.inode_count = 10'000});
-  const QuotaTarget show = set_limit(make_target("/outer/show"), {.inode_count = 10'000});
-  ASSERT_OK(get_node(0).create_directory("/outer/show/shot"));
-  create_tree("/outer/show/shot/frames");
-  const uint64_t earlier_count = probes_.get_count("fs.quota_directory_assigned");
+TEST_P(QuotaProjectTest, AssignmentOfAFailedNodeFindsADirectoryThatHasMovedTwice) {
+  const QuotaTarget show = make_target("/show");
+  ASSERT_OK(get_node(0).create_directory("/show/shot"));
+  create_tree("/show/shot/frames");
+  const auto wait_for_assignments = [this](uint64_t count) {
+    return cluster_->get_simulator().run_until(
+        [&] { return probes_.get_count("fs.quota_directory_assigned") > count; }, 60s);
+  };
   get_node(0).set_write_delay({cluster_->get_superblock().get_group_offset(0), 20ms});
   {
-    const PendingCall deletion(get_node(0), get_quotas(0).delete_limit(show));
-    ASSERT_TRUE(cluster_->get_simulator().run_until(
-        [&] { return probes_.get_count("fs.quota_directory_assigned") > earlier_count + 3; }, 10s));
-    ASSERT_OK(get_node(1).rename_file("/outer/show/shot", "/outer/shot"));
-    ASSERT_FALSE(deletion.is_finished());
+    const PendingCall assignment(get_node(0),
+                                 get_quotas(0).set_limit(show, {.inode_count = 10'000}));
+    ASSERT_TRUE(wait_for_assignments(3));
+    ASSERT_OK(get_node(1).rename_file("/show/shot", "/shot"));
+    // The walk of /shot has returned its first directories to the old project.
+    ASSERT_TRUE(wait_for_assignments((2 * kDirectoryCount) + 6));
+    ASSERT_OK(get_node(1).rename_file("/shot/frames", "/frames"));
+    ASSERT_FALSE(assignment.is_finished());
   }
+  ASSERT_EQ(probes_.get_count("fs.quota_walk_scheduled"), 1);
   kill_node(0);
   cluster_->advance_clock(10s);
-  EXPECT_EQ(read_usage(outer, 2), measure_tree("/outer", 2));
+  EXPECT_EQ(read_usage(show, 2), measure_tree("/show", 2));
 }
 
 }  // namespace

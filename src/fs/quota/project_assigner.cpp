@@ -109,9 +109,9 @@ Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
   const InodeId parent = CO_TRY(co_await services_.inodes.read_fields(root)).parent;
   const uint32_t project_id = CO_TRY(co_await services_.inodes.read_fields(parent)).project_id;
   std::vector<ListedInode> directories{{root, parent, project_id}};
-  // A marked directory moves within its project without a new walk. It can then leave this tree,
-  // unless that is the whole project, so the successor of this node must find it by itself.
-  const bool stores_progress = root != assignment_.root || !creates_project_;
+  // A directory that has its old project again can leave a moved tree without a new walk. The
+  // successor of this node must then find it by itself.
+  const bool stores_progress = root != assignment_.root;
   std::vector<StartedBatch> started_batches;
   while (!directories.empty()) {
     if (stores_progress) {
