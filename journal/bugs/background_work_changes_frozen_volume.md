@@ -10,6 +10,9 @@ every scrub (it stores its progress each second), the conversion, and the assign
 **Fix:** Each step of those tasks takes a permit of `BackgroundGate`. A freezing node drains its calls and flushes, closes the gate, waits for the permits, and flushes again.
 The gate closes only after the first flush, which can need the space that the cleanup frees. An orphan gives up its open lock while it waits, and a scrub ends its pass and continues at the thaw.
 
+In the first version, the reclaim of a large file under a snapshot could wait for the paused cleanup, so `freeze` timed out. The cleanup now still removes a backlog of entries
+(`SnapshotRetentionTest.FreezeOutlastsAReclaimThatItsEntriesThrottle`).
+
 Holding the admission of the space manager would have covered all writers at once. It was rejected, since its waiters hold locks that reads need.
 Failing `thaw` after any commit would have broken the backups that take an instant snapshot.
 

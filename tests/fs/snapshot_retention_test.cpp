@@ -26,6 +26,17 @@ class SnapshotRetentionTest : public SnapshotTreeFixture {
     get_node(0).close_file(file);
   }
 
+  // Returns the open file /fragmented, none of whose blocks are adjacent on the disk.
+  InodeId create_interleaved_file(uint64_t block_count) {
+    const InodeId fragmented = require_value(get_node(0).create_file("/fragmented"));
+    const InodeId separator = require_value(get_node(0).create_file("/separator"));
+    for (uint64_t offset = 0; offset < block_count * kBlockSize; offset += kBlockSize) {
+      require_value(get_node(0).write_data(fragmented, 2 * offset, "x"));
+      require_value(get_node(0).write_data(separator, 2 * offset, "x"));
+    }
+    return fragmented;
+  }
+
   // Appends until not even one block fits.
   void fill_volume() {
     const InodeId filler = require_value(get_node(0).create_file("/filler"));
@@ -306,12 +317,7 @@ TEST_F(SnapshotRetentionTest, RemovalsOnAFullVolumeLeaveSpaceForADestruction) {
 TEST_F(SnapshotRetentionTest, WaitForADestructionSucceedsWhileAnotherListCannotGrow) {
   start_cluster({.disk = {.size = 320 * kMiB}});
   create_files("/files", 1200, "data");
-  const InodeId fragmented = require_value(get_node(0).create_file("/fragmented"));
-  const InodeId separator = require_value(get_node(0).create_file("/separator"));
-  for (uint64_t offset = 0; offset < 24'000 * kBlockSize; offset += kBlockSize) {
-    ASSERT_OK(get_node(0).write_data(fragmented, 2 * offset, "x"));
-    ASSERT_OK(get_node(0).write_data(separator, 2 * offset, "x"));
-  }
+  const InodeId fragmented = create_interleaved_file(24'000);
   fill_volume();
   create_snapshot("first");
   create_snapshot("second");
@@ -327,6 +333,20 @@ TEST_F(SnapshotRetentionTest, WaitForADestructionSucceedsWhileAnotherListCannotG
   SnapshotService& snapshots = get_filesystem(0).get_snapshots();
   ASSERT_EQ(get_error_code(get_node(0).run_task(snapshots.wait_for_cleanup())), ENOSPC);
   EXPECT_OK(get_node(0).run_task(snapshots.wait_for_freed_space()));
+}
+
+TEST_F(SnapshotRetentionTest, FreezeOutlastsAReclaimThatItsEntriesThrottle) {
+  start_cluster();
+  const InodeId file = create_interleaved_file(24'000);
+  create_snapshot("first");
+  ASSERT_OK(get_node(0).unlink_file("/fragmented"));
+  get_node(0).close_file(file);
+  ASSERT_TRUE(cluster_->get_simulator().run_until(
+      [&] { return probes_.get_count("fs.retention_throttled") > 0; }, 10s));
+  PendingCall suspension(get_node(0), get_filesystem(0).suspend_background_changes());
+  cluster_->advance_clock(10s);
+  EXPECT_TRUE(suspension.is_finished());
+  get_filesystem(0).resume_background_changes();
 }
 
 TEST_F(SnapshotRetentionTest, ZeroedRangeThatLosesItsSpaceToAnotherCallGivesEnospc) {

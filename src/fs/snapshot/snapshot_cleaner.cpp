@@ -15,6 +15,20 @@ constexpr Duration kFlushDelay = 5s;
 constexpr Duration kRetryInterval = 1s;
 // Each attempt on a full volume recalls the pools of all nodes.
 constexpr Duration kFullVolumeRetryInterval = 30s;
+constexpr Duration kFreezePollInterval = 20ms;
+
+// A freeze waits for the running steps of other tasks, which a backlog of entries throttles.
+Task<BackgroundGate::Permit> acquire_permit(Volume& volume, SnapshotRetention& retention,
+                                            SnapshotCleaner& cleaner) {
+  while (volume.background_gate.is_closed()) {
+    if (retention.has_backlog()) {
+      const Result<> result = co_await cleaner.flush_entries();
+      retention.set_draining(result.has_value());
+    }
+    co_await sleep_for(volume.get_loop(), kFreezePollInterval);
+  }
+  co_return volume.background_gate.try_acquire_permit();
+}
 
 }  // namespace
 
@@ -183,7 +197,7 @@ Task<Result<>> SnapshotCleaner::free_unneeded_lists() {
   bool has_work = CO_TRY(co_await find_unneeded_list(snapshots)).has_value();
   guard = {};
   while (has_work) {
-    const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+    const BackgroundGate::Permit change = co_await acquire_permit(volume_, retention_, *this);
     if (retention_.has_backlog()) {
       const Result<> result = co_await flush_entries();
       retention_.set_draining(result.has_value());
@@ -201,7 +215,7 @@ Task<Result<>> SnapshotCleaner::clean_up() {
 Task<Result<>> SnapshotCleaner::flush_entries_after_thaw() {
   BackgroundGate::Permit change;
   if (!retention_.get_positions().empty()) {
-    change = co_await volume_.background_gate.acquire_permit();
+    change = co_await acquire_permit(volume_, retention_, *this);
   }
   co_return co_await flush_entries();
 }
