@@ -20,13 +20,15 @@ measured 31 s for the rename of 300,000 files on a healthy cluster, during which
 once the root shows that a file with several links has lost stores. The flag of the first page (4863bd9b) is removed: no record tells whether a dead node had an
 intent, and a walk after any failure of a node would have kept the stall on each real cluster.
 
+The conversion to format 2 reads each directory, and now sets the link flag where a file has another last parent. That takes one commit per such directory.
+
 The intents of a dead node have [a fix of their own](directory_rename_after_kill_publishes_loss.md).
 
-**Open:** Hard links from release 1.3.0 or from disk format 1
-have flagged nothing. A directory that moves while the flags above it are set can leave its new parent without one.
+**Open:** Hard links that release 1.3.0 has made or converted
+have flagged nothing, and only a walk of the whole volume would find them. A directory that moves while the flags above it are set can leave its new parent without one.
 
 **Cost:** Each rename of a directory with the loss flag locks and reads the inodes in it, about 0.1 ms each. After one loss in a file with several links, that holds
 permanently for each directory with the link flag. The first flag of a directory takes a commit. Each link into another directory reads the inodes of the directories above (counted).
 
 **Test:** `tests/scenarios/regressions/mapping/remote_directory_rename_publishes_loss.py`, `hard_link_directory_rename_publishes_loss.py`, `directory_rename_reads_whole_tree.py` and
-`WriteIntentTest`. Expected failure: `known_issues/data/converted_link_directory_rename_publishes_loss.py`.
+`WriteIntentTest`. For format 1: `converted_link_directory_rename_publishes_loss.py`. Expected failure: `known_issues/data/old_link_directory_rename_publishes_loss.py`.

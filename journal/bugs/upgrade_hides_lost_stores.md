@@ -6,7 +6,7 @@
 
 **Cause:** The check asked the set of inodes that this daemon had signaled, which no successor inherits.
 
-**Fix:** The inodes with lost mappings have a set of their own, in an optional handover section and in the recovery record. A loss under 1.3.0 is not in it.
+**Fix:** The inodes with lost mappings have a set of their own, in an optional handover section and in the recovery record. A loss under 1.3.0 [counts too](old_release_loss_hidden_after_upgrade.md).
 
 **Cost:** None without a loss.
 

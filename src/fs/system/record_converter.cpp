@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/operations/lost_descendants.h"
 #include "fs/space/record_scan.h"
 #include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
@@ -196,18 +197,24 @@ Task<Result<>> RecordConverter::convert_inodes(std::vector<InodeId> ids, RecordN
   const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   std::vector<Task<Result<>>> tasks;
   tasks.reserve(ids.size());
+  bool has_other_last_parent = false;
   for (const InodeId id : ids) {
-    tasks.push_back(
-        skip_if_freed_or_damaged("convert inode", id.number, convert_inode(id, parent)));
+    tasks.push_back(skip_if_freed_or_damaged("convert inode", id.number,
+                                             convert_inode(id, parent, has_other_last_parent)));
   }
   CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks), kMaxConcurrentReadCount));
+  if (has_other_last_parent) {
+    CO_TRY(co_await flag_link_directory(services_, parent));
+  }
   co_return co_await flush_and_release_inodes(services_, std::move(ids));
 }
 
-Task<Result<>> RecordConverter::convert_inode(InodeId id, RecordNumber parent) {
+Task<Result<>> RecordConverter::convert_inode(InodeId id, RecordNumber parent,
+                                              bool& has_other_last_parent) {
   const LockedInode inode = CO_TRY(co_await services_.inodes.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   const RecordNumber last_parent = fields.last_parent != 0 ? fields.last_parent : parent;
+  has_other_last_parent |= S_ISREG(fields.mode) && parent != 0 && last_parent != parent;
   if (!fields.is_being_freed &&
       (!fields.has_format_2 || (fields.link_count > 0 && fields.last_parent != last_parent))) {
     CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));

@@ -35,7 +35,7 @@ class RecordConverter {
   Task<Result<>> convert_directories(std::vector<InodeId> directories, RecordNumber next_record);
   Task<Result<>> convert_directory(InodeId id);
   Task<Result<>> convert_inodes(std::vector<InodeId> ids, RecordNumber parent);
-  Task<Result<>> convert_inode(InodeId id, RecordNumber parent);
+  Task<Result<>> convert_inode(InodeId id, RecordNumber parent, bool& has_other_last_parent);
 
   const NamespaceServices& services_;
   Volume& volume_;

@@ -213,7 +213,7 @@ std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
 void StoreErrors::save_state(SnapshotWriter& writer) const {
   writer.write(losses_);
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
-  if (!inodes_with_lost_mappings_.empty()) {
+  if (has_lost_stores()) {
     writer.write_section(kMappingInodeSection, [&] { writer.write(inodes_with_lost_mappings_); });
   }
   if (has_unreported_loss()) {
@@ -229,7 +229,12 @@ void StoreErrors::restore_state(SnapshotReader& reader) {
     reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
                    "an inode with lost stores is unknown or has no error");
   }
-  reader.read_section(kMappingInodeSection, [&] { reader.read_into(inodes_with_lost_mappings_); });
+  // Release 1.3.0 does not tell lost stores from lost writes.
+  inodes_with_lost_mappings_ = inodes_with_lost_stores_;
+  reader.read_section(kMappingInodeSection, [&] {
+    inodes_with_lost_mappings_.clear();
+    reader.read_into(inodes_with_lost_mappings_);
+  });
   reader.require(std::ranges::includes(inodes_with_lost_stores_, inodes_with_lost_mappings_),
                  "an inode with a lost mapping has no lost stores");
   reader.read_section(kSharedLossSection, [&] { reader.read_into(shared_losses_); });
