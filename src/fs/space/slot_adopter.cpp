@@ -228,6 +228,9 @@ Task<Result<>> SlotAdopter::adopt_assigned_slots() {
 // A node notices a restored disk by the entries of its own log. This one stands for the changes in
 // the log of a member that has left.
 void SlotAdopter::log_departure() {
+  if (volume_.background_gate.is_closed()) {
+    return;
+  }
   const View& view = *volume_.view;
   const std::vector<NodeId> previous_ids = std::exchange(member_ids_, view.get_member_ids());
   if (view.coordinator.slot == volume_.slot && !std::ranges::includes(member_ids_, previous_ids)) {

@@ -39,6 +39,14 @@ Task<Result<>> DiskFeatures::enable_unwritten_extents() {
   if (is_flag_durable_) {
     co_return {};
   }
+  // A growth can hold the lock for long. In format 2, the content of the first copy is durable in
+  // the backup, which was written before it and replaces an older one.
+  if (const Result<Superblock> stored = co_await read_superblock_copy(disk_, 0);
+      stored && stored->has_format_2 && stored->get_backup_offset() &&
+      stored->has_unwritten_extents) {
+    superblock_.has_unwritten_extents = is_flag_durable_ = true;
+    co_return {};
+  }
   const LockGuard lock = CO_TRY(co_await lock_superblock());
   if (!superblock_.has_unwritten_extents) {
     CO_TRY(change_permission_);

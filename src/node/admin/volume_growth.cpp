@@ -99,6 +99,12 @@ Task<Result<>> VolumeGrowth::complete_interrupted_growth() {
 Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
   BlockDevice& disk = dependencies_.disk;
   Superblock& superblock = dependencies_.superblock;
+  // Calls can need the lock, so the wait for a member that has yet to see the size precedes it.
+  CO_TRY(co_await refresh_superblock(disk, superblock));
+  if (const Superblock planned = plan_growth(superblock, disk.get_size());
+      is_extending && planned.group_count > superblock.group_count) {
+    CO_TRY(co_await wait_for_members(planned.volume_size, 0));
+  }
   const LockGuard guard = CO_TRY(co_await dependencies_.locks.acquire(
       make_lock_name(LockType::kGrowth), LockMode::kExclusive, LockQueueing::kFair));
   answers_.clear();
