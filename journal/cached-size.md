@@ -58,4 +58,7 @@ The first `open` for reading waits for the replies that `ReplyTracker` already f
   whether the `statx` has zeroed already, and the truncation either waits for it or queues behind it on the page. But `__filemap_get_folio` starts over
   if the page was dropped meanwhile, so the `statx` can outlast the truncation: `extension_fails_page_read.py` still fails in 1 of 30 runs.
   Serving that READ would lose a store beyond the old end. Serving it before the truncation, under a size that cannot be lowered then, would give `sendfile` zeros.
+  We tried to execute no truncation while a `statx` can zero data below its size, and to give `EINTR` after 1 s instead. With that timeout only logged, 8 of 33 such waits
+  reached it, in 18 runs of 20 s with more truncations on an overloaded machine. The error would have been far more frequent than the bug, so the wait was removed.
+  We did not trace those waits. Probably the READ waits for a flush, whose write-backs the kernel withholds during the truncation.
 - The first `open` after a crash does not know the threads whose `stat` the old daemon has answered.

@@ -6,6 +6,8 @@
 
 **Cause:** The [inflated size](../../docs/design/open-files.md#inflated-sizes) cannot be lowered during a `fallocate` without `FALLOC_FL_KEEP_SIZE`.
 
-**Fix:** None yet.
+**Fix:** None. `fuse_file_fallocate` sets `FUSE_I_SIZE_UNSTABLE` until it releases the inode lock, and the kernel discards every reply that could lower
+the size meanwhile. The append is next in the queue of that lock, and reads the size before it sends a request. So the daemon can only choose between this
+error, a position above 2^62, and no inflation, with which `sendfile` silently omits remote appends.
 
 **Test:** `tests/scenarios/known_issues/records/append_behind_fallocate_gives_eio.py`, an expected failure.

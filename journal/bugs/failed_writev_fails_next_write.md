@@ -14,4 +14,4 @@ equal a later part. The descriptor's position does not tell them apart, since it
 
 **Cost:** Eight bytes per cached size.
 
-**Test:** `tests/scenarios/regressions/sizes/failed_writev_fails_next_write.py` and `limits/write_after_failed_append.py`.
+**Test:** `tests/scenarios/regressions/sizes/failed_writev_fails_next_write.py` and `write_fails_after_failed_append.py`.

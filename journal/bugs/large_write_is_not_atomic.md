@@ -1,11 +1,30 @@
-# A read sees part of a write above 1 MiB
+# A read saw part of a write above 1 MiB
 
 **Found by:** A model that read the documented limits and open faults. Another model reproduced it.
 
-**Symptom:** A `read` or `write` above 1 MiB is split: a reader can see part of a write.
+**Symptom:** A reader saw bytes of two writes of 8 MiB, also on the writer's node. Large appends of two nodes interleaved.
 
-**Cause:** The kernel splits the call into requests, and does not mark them as parts.
+**Cause:** The kernel splits the call into requests, and does not mark them as parts. Each part took the inode lock anew.
 
-**Fix:** None yet.
+**Fix:** The daemon reads the size of the call through `/proc`, and [keeps the guard](../../docs/design/open-files.md#split-calls)
+of the inode lock until the last part. A wrong size only delays other calls: each part is still committed and published by itself.
 
-**Test:** `tests/scenarios/known_issues/records/large_write_is_not_atomic.py`, an expected failure.
+| Rejected, without a build | Reason |
+|---|---|
+| A `LockPin` | It excludes neither local calls nor the forwarded ones of other nodes |
+| Publishing the size only with the last part | A call that ends early, as at an invalid buffer, would return without it |
+| Answering the parts, and writing all with the last | After an error of the last part, the kernel reports the others as written |
+| A short count after the first part | Programs take a short read of a regular file for its end |
+
+**Open:**
+
+- The death of the node or a snapshot can separate the parts. One commit would need a log entry of up to 2 GiB, or extents that a replay can discard, which is a new disk format. It was not tried.
+- The size of an io_uring or uninspectable call is unknown. A guess would keep the lock for as long as a program reads in steps of 1 MiB.
+- 256 short `iovec` segments fill a request of any size from 256 bytes. Only an inspection of nearly every request would find them.
+- A caller that gets no CPU for 2 s between two parts loses the lock.
+
+**Cost:** One read of `/proc` for each request of 512 KiB or more that is a whole `read` or `write`, and five on another thread for a split call.
+`stat` and small reads wait for a whole large write. A call that ends early at the end of a request blocks its file for 2 s.
+
+**Test:** `regressions/sizes/large_write_is_not_atomic.py` and `large_call_releases_lock.py`. `known_issues/data/crash_tears_large_write.py` and
+`segmented_write_is_not_atomic.py` show the rest.

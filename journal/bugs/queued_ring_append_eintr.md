@@ -15,6 +15,6 @@ decide if they agree. That does not cover registered files, and assumes one comp
 
 **Test.** `regressions/queued_ring_append_eintr.py`.
 
-**Later.** 1.3.0 [reads no ring](reused_entry_append_overwrites.md), so 469 of 720 such appends gave `EINTR` again. No reply is expected to make
-io_uring repeat the write, since a thread of io-wq reissues nothing; that was not tried. Not built: before the node of such a writer gives up the inode lock,
+**Later.** 1.3.0 [reads no ring](reused_entry_append_overwrites.md), so 469 of 720 such appends gave `EINTR` again. We tried `EAGAIN` instead, so that
+io_uring would repeat the write. On Linux 7.3, 17 of 1,248 appends then gave `EAGAIN` to the program. Not built: before the node of such a writer gives up the inode lock,
 its worker could take the kernel's lock, and keep it until the node has the inode lock again. The nodes would then take turns, and only a first write could fail.

@@ -11,6 +11,9 @@ drops it, and `fuse_dev_do_write` (`fs/fuse/dev.c`) refuses those after an abort
 would pass the scenario, but whatever stops all processes of the service stops it too. The writer cannot wait
 for that node, since it cannot tell it from a dead one.
 
+The same holds for the cached size, at which `sendfile`, `splice` and AIO end, and for `sendfile` after `umount --force`: `fuse_umount_begin`
+aborts the connection before the daemon learns of it, and each notification then gives `EINVAL`.
+
 **Cost.** None.
 
-**Test.** `known_issues/stopped_node_stale_mapping.py`.
+**Test.** `known_issues/kernel/stopped_node_serves_old_page.py` and `known_issues/records/stopped_node_short_copy.py`.

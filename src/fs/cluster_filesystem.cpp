@@ -636,6 +636,18 @@ class AssembledFilesystem final : public ClusterFilesystem {
         id, [=, this] { return forwarder_.write(id, offset, data, options); });
   }
 
+  Task<Result<RetainedLock>> retain_lock(InodeId id, bool is_exclusive) override {
+    if (is_exclusive) {
+      CO_TRY(co_await scratch_.confirm_name(id));
+    }
+    co_return co_await files_.retain_lock(id, is_exclusive);
+  }
+
+  Task<Result<BufferList>> read_part(const WeakRetainedLock& lock, InodeId id, uint64_t offset,
+                                     size_t size) override {
+    return lock.expired() ? read(id, offset, size) : files_.read_part(lock.lock(), offset, size);
+  }
+
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs) override {
     CO_TRY(co_await scratch_.confirm_name(id));
     co_return co_await files_.try_write_stores(id, runs);

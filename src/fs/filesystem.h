@@ -136,6 +136,10 @@ struct SealChange {
   ChangeReceipt* receipt = nullptr;
 };
 
+// See Filesystem::retain_lock(). Destroy it before the filesystem.
+using RetainedLock = std::shared_ptr<const void>;
+using WeakRetainedLock = std::weak_ptr<const void>;
+
 struct WriteOptions {
   bool is_append = false;  // Writes at the end of the file instead of at the offset.
   EndCheck end_check = EndCheck::kNone;
@@ -152,6 +156,7 @@ struct WriteOptions {
   // If not null, set to true before the write is sent to another node. Such a write can take effect
   // after its call is cancelled.
   bool* was_forwarded = nullptr;
+  WeakRetainedLock retained_lock;  // An exclusive one of the file, which the write then uses.
   ChangeReceipt* receipt = nullptr;
 };
 
@@ -477,6 +482,17 @@ class Filesystem {
   // Atomic: writes all of `data` or nothing.
   virtual Task<Result<>> write(InodeId id, uint64_t offset, ByteSpan data,
                                WriteOptions options) = 0;
+  // Makes several reads or writes atomic for other callers, but not in a crash. While the result
+  // exists, other changes of the file wait on all nodes, and with `is_exclusive` all its other
+  // uses.
+  virtual Task<Result<RetainedLock>> retain_lock(InodeId /*id*/, bool /*is_exclusive*/) {
+    return RetainedLock();
+  }
+  // As read(), but uses `lock` unless that has expired.
+  virtual Task<Result<BufferList>> read_part(const WeakRetainedLock& /*lock*/, InodeId id,
+                                             uint64_t offset, size_t size) {
+    return read(id, offset, size);
+  }
   // Commits `runs` atomically, as if by one write() with `is_store`. They total at most
   // kMaxAtomicStoreSize. Returns false and has no effect if it cannot, as on a full volume.
   virtual Task<Result<bool>> try_write_stores(InodeId /*id*/, std::span<const PageRun> /*runs*/) {

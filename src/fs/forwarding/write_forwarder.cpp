@@ -53,6 +53,9 @@ Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
     positional.end_check = EndCheck::kNone;
     return files_.write(id, options.receipt->private_write_end - data.size(), data, positional);
   }
+  if (RetainedLock lock = options.retained_lock.lock()) {
+    return files_.write_part(std::move(lock), offset, data, options);
+  }
   // A server that writes for other nodes does so for this one too, without the check.
   if (options.end_check == EndCheck::kNonBlocking &&
       (!has_exclusive_lock(volume_, id) || server_.is_serving(id))) {

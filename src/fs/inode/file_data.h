@@ -74,6 +74,12 @@ class FileData : private LockHooks {
   Task<Result<bool>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
 
+  // See Filesystem. Defined in file_parts.cpp.
+  Task<Result<RetainedLock>> retain_lock(InodeId id, bool is_exclusive);
+  Task<Result<BufferList>> read_part(RetainedLock lock, uint64_t offset, size_t size);
+  Task<Result<>> write_part(RetainedLock lock, uint64_t offset, ByteSpan data,
+                            WriteOptions options);
+
   // See Filesystem. Defined in file_stores.cpp.
   Task<Result<bool>> try_write_stores(InodeId id, std::span<const PageRun> runs);
 

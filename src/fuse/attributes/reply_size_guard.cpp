@@ -123,6 +123,9 @@ bool ReplySizeGuard::blocks_size_change(const Request& request) {
 
 // An UNLINK or RENAME also holds the locks of its files. Those matter only after an inflation.
 std::array<KernelInodeId, 2> ReplySizeGuard::list_locked_inodes(const Request& request) const {
+  if (request.has_call_lock()) {  // The call keeps the kernel's lock for its next WRITE.
+    return {};
+  }
   if (const KernelInodeId inode = find_locked_inode(request);
       inode != 0 || inflated_inodes_.empty()) {
     return {inode};
@@ -533,7 +536,8 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
     case SizeUse::kExtends:
       if (opcode == FUSE_WRITE) {
         LockHistory& history = sizes_.get_lock_history(inode);
-        history.last_write_size = request.get_argument<fuse_write_in>().size;
+        history.last_write_size =
+            request.ends_call ? 0 : request.get_argument<fuse_write_in>().size;
         history.next_append_offset =
             request.may_append() ? std::optional(get_extended_size(request, reply)) : std::nullopt;
       }

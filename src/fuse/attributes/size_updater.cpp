@@ -42,12 +42,28 @@ bool may_be_dropping_pages(uint32_t thread_id) {
          std::ranges::any_of(std::array{"folio", "page"}, is_part);
 }
 
+// The kernel splits a call only when a WRITE is full, so none has fewer pages than the next one.
+// Each buffer can add two partial pages.
+bool may_be_full_write(uint64_t size, uint64_t next_size, uint64_t buffer_count) {
+  constexpr uint64_t kMinPageLimit = 32;  // FUSE_DEFAULT_MAX_PAGES_PER_REQ
+  const uint64_t page_size = ::getpagesize();
+  return (size / page_size) + (2 * buffer_count) >= std::max(kMinPageLimit, next_size / page_size);
+}
+
 Task<> invalidate_and_notify(PageInvalidator& pages, KernelInodeId inode, WaitQueue& finished) {
   co_await pages.invalidate_pages(inode);
   finished.notify_all();
 }
 
 }  // namespace
+
+bool LockHistory::may_continue_append(uint64_t offset, uint64_t size,
+                                      std::optional<uint64_t> buffer_count) const {
+  // A new daemon does not know where the last WRITE has ended.
+  return !last_write_size ||
+         (*last_write_size > 0 && (request_count <= 1 || next_append_offset == offset) &&
+          (!buffer_count || may_be_full_write(*last_write_size, size, *buffer_count)));
+}
 
 KernelInodeId find_resized_inode(const Request& request) {
   switch (request.header.opcode) {

@@ -19,10 +19,16 @@ KernelInodeId find_locked_inode(const Request& request);
 
 // The requests of one file that have arrived with the kernel's lock on its inode.
 struct LockHistory {
+  // False if the last request, a WRITE of `size` bytes at `offset`, cannot continue an append. Its
+  // call has `buffer_count` buffers, if that is known.
+  [[nodiscard]] bool may_continue_append(uint64_t offset, uint64_t size,
+                                         std::optional<uint64_t> buffer_count) const;
+
   uint64_t request_count = 0;
   // The end of the last WRITE, if that can be part of an append of several requests.
   std::optional<uint64_t> next_append_offset;
-  std::optional<uint32_t> last_write_size;  // Of the last successful WRITE of a program, or 0.
+  // Of the last successful WRITE of a program. 0 without one, or if that has ended its call.
+  std::optional<uint32_t> last_write_size;
   // The rest is about the last request.
   uint32_t thread_id = 0;
   bool is_truncation = false;

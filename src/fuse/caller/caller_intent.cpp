@@ -12,8 +12,6 @@
 namespace rollfs {
 namespace {
 
-constexpr uint32_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
-
 // /proc shows the interrupted call during a core dump.
 bool is_dumping_core(std::string_view status) {
   bool is_dumping = false;
@@ -38,8 +36,7 @@ bool is_kernel_write(pid_t thread_id) {
 std::optional<bool> find_append_override(const BlockedTransfer& request, bool has_append_mode) {
   std::set<bool> modes;
   for (const FileTransfer& transfer : list_file_transfers(request, TransferDirection::kWrite)) {
-    const bool is_append = (transfer.flags & RWF_APPEND) != 0 ||
-                           (has_append_mode && (transfer.flags & kNoAppendFlag) == 0);
+    const bool is_append = transfer.is_append(has_append_mode);
     if (is_append ? request.size <= transfer.get_size() : transfer.contains(request)) {
       modes.insert(is_append);
     }

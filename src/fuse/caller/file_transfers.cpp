@@ -116,6 +116,11 @@ std::optional<uint64_t> find_position(const BlockedTransfer& request, const Path
 
 }  // namespace
 
+bool is_single_buffer_call(const std::optional<BlockedSystemCall>& call, uint64_t size) {
+  constexpr std::array<int64_t, 4> kNumbers{SYS_read, SYS_pread64, SYS_write, SYS_pwrite64};
+  return call && std::ranges::count(kNumbers, call->number) > 0 && call->arguments[2] == size;
+}
+
 bool uses_kernel_buffers(const BlockedSystemCall& call) {
   constexpr std::array<int64_t, 5> kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range,
                                             SYS_execve, SYS_execveat};
@@ -132,6 +137,10 @@ uint64_t FileTransfer::get_size() const {
 
 bool FileTransfer::contains(const BlockedTransfer& request) const {
   return request.offset >= offset && request.offset - offset + request.size <= get_size();
+}
+
+bool FileTransfer::is_append(bool has_append_mode) const {
+  return (flags & RWF_APPEND) != 0 || (has_append_mode && (flags & kNoAppendFlag) == 0);
 }
 
 std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,

@@ -14,6 +14,8 @@ namespace rollfs {
 
 enum class TransferDirection : bool { kRead, kWrite };
 
+inline constexpr uint32_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, which older headers lack.
+
 // A thread that waits for the reply to a direct READ or WRITE.
 struct BlockedTransfer {
   pid_t thread_id = 0;
@@ -27,12 +29,16 @@ struct BlockedTransfer {
 struct FileTransfer {
   [[nodiscard]] uint64_t get_size() const;
   [[nodiscard]] bool contains(const BlockedTransfer& request) const;
+  // For a write. `has_append_mode` is true if the descriptor has O_APPEND.
+  [[nodiscard]] bool is_append(bool has_append_mode) const;
 
   uint64_t offset = 0;
   uint32_t flags = 0;          // RWF_*
   std::vector<iovec> buffers;  // In the address space of the thread.
 };
 
+// True if `call` reads or writes one buffer of `size` bytes.
+bool is_single_buffer_call(const std::optional<BlockedSystemCall>& call, uint64_t size);
 // True if the call reads files into the memory of the kernel.
 bool uses_kernel_buffers(const BlockedSystemCall& call);
 

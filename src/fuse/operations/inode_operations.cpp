@@ -243,6 +243,9 @@ Task<Result<Reply>> Operations::open_permitted_file(Request& request) {
 Task<Result<Reply>> Operations::read(Request& request) {
   const auto input = request.get_argument<fuse_read_in>();
   const InodeId id = TRY(resolve_open_file(request.header.nodeid, input.fh));
+  if (SplitCalls::may_be_part(request)) {
+    return read_part(request, id);
+  }
   const auto read_data = [this, &request, id, input] {
     // A short page READ would mean the end of the file.
     return and_then(request.is_page_read() ? filesystem_.read(id, input.offset, input.size)
@@ -256,6 +259,22 @@ Task<Result<Reply>> Operations::read(Request& request) {
   return read_data();
 }
 
+Task<Result<Reply>> Operations::read_part(Request& request, InodeId id) {
+  const auto input = request.get_argument<fuse_read_in>();
+  BufferList data;
+  const Result<size_t> size = co_await split_calls_.execute_part(filesystem_, id, request, [&] {
+    return and_then(
+        filesystem_.read_part(request.call_lock, id, input.offset, input.size),
+        [&](BufferList&& buffers) { return get_total_size(data = std::move(buffers)); });
+  });
+  if (!size) {
+    data = CO_TRY(co_await (size.error().code == EIO
+                                ? read_before_loss(id, input.offset, input.size, size.error())
+                                : Task<Result<BufferList>>(Failure(size.error()))));
+  }
+  co_return Reply{.data = std::move(data)};
+}
+
 Task<Result<Reply>> Operations::write(Request& request) {
   ArgumentReader arguments(request.arguments);
   const auto input = arguments.read<fuse_write_in>();
@@ -267,7 +286,7 @@ Task<Result<Reply>> Operations::write(Request& request) {
   RequestCaller caller(request.header, /*is_known_unprivileged=*/true);
   if (AttributeTracker& tracker = table_.get_inode(inode).metadata.attributes;
       (input.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0 && tracker.may_have_set_id_bits() &&
-      !is_applied(get_receipt(request)) &&
+      !is_applied(get_receipt(request)) && !request.has_call_lock() &&
       CO_TRY(co_await clear_privileges_before_write(filesystem_, id, caller, tracker))) {
     co_await permissions_.refresh_open_file(inode);
   }
@@ -280,12 +299,23 @@ Task<Result<Reply>> Operations::write(Request& request) {
                        .must_be_readable = is_synchronous,
                        .shared_data = request.share_arguments(arguments.get_remaining()),
                        .receipt = get_receipt(request)};
-  CO_TRY(co_await filesystem_.write(id, input.offset, arguments.get_remaining(), options));
+  const auto write_data = [&] {
+    options.retained_lock = request.call_lock;
+    options.may_be_deferred = !is_synchronous || !request.has_call_lock();
+    return filesystem_.write(id, input.offset, arguments.get_remaining(), options);
+  };
+  if (SplitCalls::may_be_part(request)) {
+    CO_TRY(co_await split_calls_.execute_part(filesystem_, id, request, [&] {
+      return and_then(write_data(), [&] { return size_t{input.size}; });
+    }));
+  } else {
+    CO_TRY(co_await write_data());
+  }
   // A direct write bypasses the page cache, and not every kernel invalidates it.
   if (pages_.has_pages(inode)) {
     co_await pages_.invalidate_pages(inode);
   }
-  if (is_synchronous) {
+  if (is_synchronous && !request.has_call_lock()) {  // Else the last part does that.
     CO_TRY(co_await filesystem_.commit_file(id));
   }
   options.shared_data = {};  // The delay must not keep the data allocated.

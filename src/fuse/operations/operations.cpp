@@ -21,7 +21,7 @@ template <auto Execute>
 Task<Result<Reply>> Operations::access_file(Request& request) {
   const KernelInode& inode = table_.get_inode(request.header.nodeid);
   if (!access_times_.is_access(request, inode, pages_) || is_frozen_() ||
-      is_snapshot_inode(inode.id)) {
+      is_snapshot_inode(inode.id) || request.has_call_lock()) {
     return (this->*Execute)(request);
   }
   const InodeId id = TRY(resolve_inode(request.header.nodeid));

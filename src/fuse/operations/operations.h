@@ -17,6 +17,7 @@
 #include "fuse/operations/link_retries.h"
 #include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
+#include "fuse/operations/split_calls.h"
 #include "fuse/protocol/request.h"
 #include "fuse/protocol/request_throttle.h"
 
@@ -38,8 +39,8 @@ class Operations {
              InodeTable& table, NameInvalidator& names, DirectoryMover& directory_mover,
              PageInvalidator& pages, KernelMetadataCache& metadata_cache,
              PermissionSynchronizer& permissions, RequestThrottle& throttle,
-             LossReports& loss_reports, OpenFileTracker& open_files, bool has_acls,
-             std::function<bool()> is_frozen, uint64_t mount_flags)
+             LossReports& loss_reports, OpenFileTracker& open_files, SplitCalls& split_calls,
+             bool has_acls, std::function<bool()> is_frozen, uint64_t mount_flags)
       : loop_(loop),
         workers_(workers),
         worker_(worker),
@@ -53,6 +54,7 @@ class Operations {
         throttle_(throttle),
         loss_reports_(loss_reports),
         open_files_(open_files),
+        split_calls_(split_calls),
         access_times_(loop, filesystem, metadata_cache, mount_flags),
         is_frozen_(std::move(is_frozen)),
         is_read_only_((mount_flags & MS_RDONLY) != 0),
@@ -204,6 +206,7 @@ class Operations {
   Task<Result<Reply>> open(Request& request);
   Task<Result<Reply>> open_permitted_file(Request& request);
   Task<Result<Reply>> read(Request& request);
+  Task<Result<Reply>> read_part(Request& request, InodeId id);
   Task<Result<Reply>> write(Request& request);
   Task<Result<Reply>> copy_range(Request& request);
   Task<Result<Reply>> finish_close(Request& request);
@@ -273,6 +276,7 @@ class Operations {
   RequestThrottle& throttle_;
   LossReports& loss_reports_;
   OpenFileTracker& open_files_;
+  SplitCalls& split_calls_;
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <cstring>
+#include <memory>
 #include <variant>
 
 #include "base/units.h"
@@ -56,6 +57,9 @@ struct Request {
   // O_APPEND.
   bool overrides_append_mode = false;
   EndCheck end_check = EndCheck::kNone;  // Applies while those flags are unknown.
+  // These two are set by SplitCalls.
+  std::weak_ptr<const void> call_lock;  // The RetainedLock of the call of this READ or WRITE.
+  bool ends_call = false;               // False if that is unknown.
   // These three are for ReplySizeGuard. Each execution resets the first two.
   uint64_t truncation_count = 0;
   bool has_size_pin = false;
@@ -91,6 +95,8 @@ struct Request {
   [[nodiscard]] bool is_from_job(WorkerJobKind kind) const {
     return worker_job == WorkerJobKey{kind, header.nodeid};
   }
+
+  [[nodiscard]] bool has_call_lock() const { return !call_lock.expired(); }
 
   // True if a daemon that has crashed had read the request.
   [[nodiscard]] bool is_resent() const { return (header.unique & kResentRequestFlag) != 0; }

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
-#include <unistd.h>
 
 #include "fuse/caller/file_transfers.h"
 #include "fuse/caller/thread_status.h"
@@ -29,14 +28,6 @@ std::optional<uint64_t> count_buffers(const std::optional<BlockedSystemCall>& ca
   }
 }
 
-// The kernel splits a call only when a WRITE is full, so none has fewer pages than the next one.
-// Each buffer can add two partial pages.
-bool may_be_full_write(uint64_t size, uint64_t next_size, uint64_t buffer_count) {
-  constexpr uint64_t kMinPageLimit = 32;  // FUSE_DEFAULT_MAX_PAGES_PER_REQ
-  const uint64_t page_size = ::getpagesize();
-  return (size / page_size) + (2 * buffer_count) >= std::max(kMinPageLimit, next_size / page_size);
-}
-
 bool is_ring_request(const Request& request, const std::optional<BlockedSystemCall>& call) {
   return (call && call->number == SYS_io_uring_enter) ||
          is_io_uring_worker(static_cast<pid_t>(request.header.pid));
@@ -46,16 +37,8 @@ bool is_ring_request(const Request& request, const std::optional<BlockedSystemCa
 bool may_continue_append(const Request& request, const std::optional<BlockedSystemCall>& call,
                          const LockHistory& history) {
   const auto input = request.get_argument<fuse_write_in>();
-  if (call && (call->number == SYS_write || call->number == SYS_pwrite64) &&
-      call->arguments[2] == input.size) {
-    return false;
-  }
-  if (const std::optional<uint64_t> buffer_count = count_buffers(call);
-      history.last_write_size &&
-      (*history.last_write_size == 0 ||
-       // A new daemon does not know where the last WRITE has ended.
-       (history.request_count > 1 && history.next_append_offset != input.offset) ||
-       (buffer_count && !may_be_full_write(*history.last_write_size, input.size, *buffer_count)))) {
+  if (is_single_buffer_call(call, input.size) ||
+      !history.may_continue_append(input.offset, input.size, count_buffers(call))) {
     return false;
   }
   if ((input.flags & O_APPEND) != 0 || request.overrides_append_mode) {

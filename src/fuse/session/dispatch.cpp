@@ -64,6 +64,7 @@ Result<> KernelSession::dispatch_request(RequestIterator request) {
   }
   metadata_cache_.observe_request(*request);
   close_barrier_.observe_request(*request);
+  split_calls_.observe_request(*request);
   if (opcode == FUSE_FLUSH) {
     close_descriptor(request);
     return {};

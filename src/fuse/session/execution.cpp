@@ -41,6 +41,7 @@ Task<Result<>> check_copy_target(Filesystem& filesystem, InodeId id) {
 }  // namespace
 
 Task<> KernelSession::run_request(PendingRequest& request) {
+  split_calls_.record_admission(request);
   return then(admit_request(request), [this, &request](const Result<>& admission) {
     return admission ? start_execution(request) : reject_request(request, admission.error().code);
   });
@@ -89,6 +90,7 @@ Task<Result<>> KernelSession::admit_request(PendingRequest& request) {
 }
 
 Task<> KernelSession::reject_request(PendingRequest& request, int error_code) {
+  split_calls_.end_call(request);
   co_await open_files_.get_size_guard().remove_inflation(request);
   co_await scheduler_.confirm_lease();
   if (request.state == RequestState::kRunning) {
@@ -99,7 +101,7 @@ Task<> KernelSession::reject_request(PendingRequest& request, int error_code) {
 Task<> KernelSession::start_execution(PendingRequest& request) {
   WritablePages::Access access;
   if (request.state != RequestState::kRunning || metadata_cache_.is_blocked(request) ||
-      !writable_pages_.try_begin_execution(request, access)) {
+      !try_begin_execution(request, access)) {
     return repeat_execution(request, std::move(access));
   }
   return then(start_task(loop_, call_operation(request)),
@@ -112,6 +114,11 @@ Task<> KernelSession::start_execution(PendingRequest& request) {
                 send_result(request, reply, /*is_current=*/true);
                 return Task<>();
               });
+}
+
+// The first part of a call has made the preparation, and later stores wait for its lock.
+bool KernelSession::try_begin_execution(const Request& request, WritablePages::Access& access) {
+  return request.has_call_lock() || writable_pages_.try_begin_execution(request, access);
 }
 
 Task<Result<Reply>> KernelSession::call_operation(PendingRequest& request) {
@@ -260,7 +267,7 @@ Task<> KernelSession::reply_or_repeat(PendingRequest& request, WritablePages::Ac
 Task<> KernelSession::repeat_execution(PendingRequest& request, WritablePages::Access access) {
   for (bool is_sent = false; !is_sent && request.state == RequestState::kRunning;) {
     Result<> preparation;
-    if (!writable_pages_.try_begin_execution(request, access)) {
+    if (!try_begin_execution(request, access)) {
       preparation = co_await writable_pages_.prepare_execution(request, access);
     }
     if (metadata_cache_.is_blocked(request)) {
@@ -376,6 +383,7 @@ void KernelSession::send_listing(const Request& request, Reply& reply) {
 }
 
 void KernelSession::send_error(const Request& request, int error_code) {
+  split_calls_.end_call(request);
   pages_.end_request(request);
   open_files_.record_reply(request, nullptr, /*reply_inode=*/0);
   // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.

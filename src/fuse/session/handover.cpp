@@ -46,10 +46,11 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
     co_await open_files_.get_program_guard().wait_for_completion();
   }
   while (mode_ == Mode::kDraining &&
-         (scheduler_.has_running_requests() || is_finishing_retries() ||
+         (scheduler_.has_running_requests() || is_finishing_retries() || split_calls_.has_calls() ||
           !writable_pages_.is_idle() || sizes_.has_lookup_counts() || !page_watcher_.is_idle())) {
     co_await finish_retries();
     co_await scheduler_.join();
+    co_await split_calls_.wait_for_calls();
     co_await sizes_.release_lookup_counts();
     co_await writable_pages_.flush_all();
     co_await page_watcher_.prepare_handover();

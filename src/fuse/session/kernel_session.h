@@ -132,6 +132,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   Task<Result<>> admit_request(PendingRequest& request);
   Task<> reject_request(PendingRequest& request, int error_code);
   Task<> start_execution(PendingRequest& request);
+  // Returns false if WritablePages::prepare_execution() must follow.
+  bool try_begin_execution(const Request& request, WritablePages::Access& access);
   Task<Result<Reply>> call_operation(PendingRequest& request);
   // Returns true if OpenFileTracker::complete_request() must follow.
   bool end_operation(PendingRequest& request, WritablePages::Access& access,
@@ -231,6 +233,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   NameInvalidator names_;
   SizeUpdater sizes_;
   OpenFileTracker open_files_;
+  SplitCalls split_calls_{sizes_, writable_pages_, options_.device_number,
+                          [this] { return has_lease(); }};
   KernelMetadataCache metadata_cache_;
   PermissionSynchronizer permissions_;
   LinkCountRefresher link_counts_{loop_, workers_, table_, requests_, permissions_};

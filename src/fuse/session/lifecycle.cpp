@@ -46,6 +46,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   file_locks_.detach_manager();
   file_lock_manager_ = nullptr;
   scheduler_.detach_filesystem();
+  split_calls_.end_all_calls();
   if (operations_) {  // A rejoin can fall between two requests of one call.
     inherited_names_ = operations_->get_resolved_names();
   }
@@ -115,7 +116,7 @@ Task<> KernelSession::finish_retries() {
 
 Task<> KernelSession::wait_for_running_changes() {
   constexpr Duration kPollInterval = 2ms;
-  while (scheduler_.has_running_changes()) {
+  while (scheduler_.has_running_changes() || split_calls_.has_writes()) {
     co_await sleep_for(loop_, kPollInterval);
   }
 }
@@ -156,7 +157,7 @@ void KernelSession::create_operations() {
   operations_.emplace(
       loop_, workers_, mount_worker_, *filesystem_, table_, names_, directory_mover_, pages_,
       metadata_cache_, permissions_, throttle_, store_errors_.get_reports(), open_files_,
-      filesystem_->has_acls() && can_enforce_acls(),
+      split_calls_, filesystem_->has_acls() && can_enforce_acls(),
       [this] {
         return scheduler_.get_change_policy() == ChangePolicy::kWait && change_drain_count_ == 0 &&
                mode_ == Mode::kServing && !scheduler_.is_stopped();

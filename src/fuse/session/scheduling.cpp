@@ -110,7 +110,7 @@ bool KernelSession::must_start_during_pause(ScheduledRequest& request) {
           (mode_ == Mode::kDraining &&
            open_files_.get_size_guard().blocks_size_change(to_pending(request))) ||
           (is_draining && may_belong_to_retry && is_finishing_retries()) ||
-          to_pending(request).worker_job);
+          to_pending(request).worker_job || to_pending(request).has_call_lock());
 }
 
 void KernelSession::release_request(ScheduledRequest& request) {

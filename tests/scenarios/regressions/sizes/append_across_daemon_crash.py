@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from fault_cluster import MIB, Cluster, exit_with_verdict
+from fault_cluster import MIB, Cluster, exit_with_verdict, read_file
 
 SIZE = 128 * MIB
 OUTAGE_DURATION_S = 33
@@ -30,12 +30,18 @@ def append_buffers(path: str) -> list[str]:
     return results
 
 
+def get_read_size(process_id: int) -> int:
+    """Returns `rchar`, which includes the FUSE requests. A stat would wait for the whole append."""
+    return int(read_file(f"/proc/{process_id}/io").split()[1])
+
+
 def append_across_crash(has_timeout: bool) -> tuple[list[str], int]:
     with Cluster(2, "2G", ["--disk-latency", "100ms"]) as cluster, multiprocessing.Pool(1) as pool:
         process_id = cluster.get_status(0)["pid"]
         os.mknod(cluster.get_path(1, "log"))
+        fourth_part_size = get_read_size(process_id) + 4 * MIB
         call = pool.apply_async(append_buffers, (cluster.get_path(0, "log"),))
-        while os.stat(cluster.get_path(1, "log")).st_size < 2 * MIB and not call.ready():
+        while get_read_size(process_id) < fourth_part_size and not call.ready():
             time.sleep(0.2)
         cluster.inject_fault("pause-disk", "--duration", "2s")
         time.sleep(1)

@@ -1,5 +1,4 @@
-"""After a large append has returned EIO, the next write fails only if that append can be taken for
-the rest of the previous one. The write after that succeeds.
+"""After a large append has returned EIO and the node has rejoined, the next write succeeds.
 
 Node 1 loses the disk until the appends time out, and rejoins.
 """
@@ -8,6 +7,7 @@ import errno
 import mmap
 import os
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import MIB, ControlledCluster, exit_with_verdict
@@ -22,35 +22,42 @@ CASES = {
     "after_full_request": (2 * MIB, False),
 }
 BARRIER = threading.Barrier(len(CASES) + 1, timeout=150)
+Writer = Callable[[int, memoryview], bool]  # Returns False for a short write.
 
 
-def try_append(descriptor: int, size: int) -> int | None:
+def write_buffer(descriptor: int, data: memoryview) -> bool:
+    return os.write(descriptor, data) == len(data)
+
+
+def try_append(write: Writer, descriptor: int, size: int) -> int | None:
     try:
-        assert os.write(descriptor, BUFFER[:size]) == size, "the write was short"
+        assert write(descriptor, BUFFER[:size]), "the write was short"
     except OSError as error:
         return error.errno
     return 0
 
 
-def run_case(path: str, previous_size: int, is_synchronized: bool) -> list[int | None]:
+def run_case(
+    write: Writer, path: str, previous_size: int, is_synchronized: bool
+) -> list[int | None]:
     descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND)
-    assert try_append(descriptor, previous_size) == 0, "the first append failed"
+    assert try_append(write, descriptor, previous_size) == 0, "the first append failed"
     if is_synchronized:
         os.fsync(descriptor)
     BARRIER.wait()
     BARRIER.wait()
-    error_codes = [try_append(descriptor, len(BUFFER))]
+    error_codes = [try_append(write, descriptor, len(BUFFER))]
     BARRIER.wait()
     BARRIER.wait()
-    error_codes += [try_append(descriptor, 1), try_append(descriptor, 1)]
+    error_codes += [try_append(write, descriptor, 1), try_append(write, descriptor, 1)]
     os.close(descriptor)
     return error_codes
 
 
-def run_cases() -> dict[str, list[int | None]]:
+def run_cases(write: Writer) -> dict[str, list[int | None]]:
     with ControlledCluster(3) as cluster, ThreadPoolExecutor(len(CASES)) as executor:
         futures = {
-            case: executor.submit(run_case, cluster.get_path(1, case), *arguments)
+            case: executor.submit(run_case, write, cluster.get_path(1, case), *arguments)
             for case, arguments in CASES.items()
         }
         BARRIER.wait()
@@ -64,10 +71,9 @@ def run_cases() -> dict[str, list[int | None]]:
     return actual
 
 
-def main() -> int:
-    actual = run_cases()
+def main(write: Writer = write_buffer) -> int:
+    actual = run_cases(write)
     expected = {case: [errno.EIO, 0, 0] for case in CASES}
-    expected["after_full_request"] = [errno.EIO, errno.EIO, 0]
     print(f"error codes: {expected=} {actual=}")
     return int(actual != expected)
 

@@ -1,0 +1,57 @@
+// The part of FileData that keeps the lock of a file across the parts of one read or write.
+#include "fs/inode/file_data.h"
+#include "runtime/continuation.h"
+
+namespace rollfs {
+namespace {
+
+const LockedInode& get_locked_inode(const RetainedLock& lock) {
+  return *static_cast<const LockedInode*>(lock.get());
+}
+
+}  // namespace
+
+Task<Result<RetainedLock>> FileData::retain_lock(InodeId id, bool is_exclusive) {
+  return and_then(inodes_.lock(id, is_exclusive ? LockMode::kExclusive : LockMode::kProtectedRead),
+                  [](LockedInode inode) -> RetainedLock {
+                    return std::make_shared<LockedInode>(std::move(inode));
+                  });
+}
+
+Task<Result<BufferList>> FileData::read_part(RetainedLock lock, uint64_t offset, size_t size) {
+  co_return co_await read_locked({.inode = get_locked_inode(lock).inode}, offset, size);
+}
+
+Task<Result<>> FileData::write_part(RetainedLock lock, uint64_t offset, ByteSpan data,
+                                    WriteOptions options) {
+  const LockedInode& locked = get_locked_inode(lock);
+  const std::shared_ptr<Inode> inode = locked.inode;
+  const uint64_t old_size = inode->get_fields().size;
+  if (options.end_check != EndCheck::kNone && offset != old_size) {
+    co_return make_error(kErrorNotAtEnd);
+  }
+  CO_TRY(co_await prepare_data_change(locked));
+  std::optional<InPlaceOverwrite> overwrite;
+  CO_TRY(co_await stage_write(*inode, offset, data, options, &overwrite));
+  if (overwrite) {
+    CO_TRY(co_await finish_overwrite(*inode, std::move(*overwrite)));
+  }
+  std::optional<SizeChange> size_change = get_sizes().record_change(locked, old_size);
+  offset = options.is_append ? old_size : offset;
+  const bool may_return_early =
+      inode->journaled_blocks.contains(offset / kBlockSize) ||
+      (options.may_be_deferred &&
+       deferred_writes_.try_defer_data(locked, {offset, old_size, /*is_write=*/true}));
+  if (may_return_early && !size_change && !cache_.is_over_capacity()) {
+    co_return {};
+  }
+  inode->record_pending_commit();
+  lock.reset();  // Its owner can now end it, in case a watcher waits for it.
+  CO_TRY(co_await commit_write(*inode));
+  if (size_change) {
+    co_await get_sizes().publish_change(std::move(*size_change));
+  }
+  co_return {};
+}
+
+}  // namespace rollfs
