@@ -17,6 +17,7 @@
 #include "daemon/supervisor/claimer_process.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
+#include "fuse/attributes/size_inflater.h"
 #include "fuse/caller/fork_monitor.h"
 #include "fuse/caller/process_watcher.h"
 #include "fuse/caller/thread_status.h"
@@ -188,13 +189,17 @@ class Supervisor {
 
   // Returns RecoveryMemory::last_request_id.
   [[nodiscard]] Result<uint64_t> check_recovery_memory() const {
-    const RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(
+    return TRY(map_recovery_memory())->last_request_id;
+  }
+
+  [[nodiscard]] Result<RecoveryMemory::Pointer> map_recovery_memory() const {
+    RecoveryMemory::Pointer memory = TRY(RecoveryMemory::map_file(
         state_descriptor_,
         RecoveryMemory::find_active_copy(state_descriptor_, daemon_.handover_count)));
     if (!memory->is_valid(daemon_.handover_count)) {
       return make_error(EIO, "it has left no state that rollfs {} can continue", ROLLFS_VERSION);
     }
-    return memory->last_request_id;
+    return memory;
   }
 
   // A daemon names its successor before it exits, so its end counts only if it is still named.
@@ -282,7 +287,30 @@ class Supervisor {
       caches_.invalidate_attributes();  // A late caller starts a timeout that outlasts the lease.
       caches_.invalidate_pages();
     }
+    if (const TimePoint inflation_time = expiry + SizeInflater::kSupervisorDelay;
+        now < inflation_time) {
+      return std::max<Duration>(inflation_time - SystemClock().get_time(), 0s);
+    }
+    if (std::exchange(inflated_expiry_, expiry) != expiry) {
+      inflate_sizes(expiry);
+    }
     return kPollInterval;
+  }
+
+  // A running daemon has removed the entries by now. See SizeInflater.
+  void inflate_sizes(TimePoint expiry) {
+    const Result<RecoveryMemory::Pointer> memory = map_recovery_memory();
+    if (!memory) {
+      return;
+    }
+    const auto& entries = (*memory)->entries;
+    for (const auto [entry, is_used] : std::span(entries.slots).first(entries.limit)) {
+      if (is_used && entry.kind == EntryKind::kInflatableSize &&
+          !(*memory)->inodes.at(entry.inode).is_immutable && state_.lease_expiry.load() == expiry) {
+        mount_.get_channel(state_.get_node_ids())
+            .raise_size(entry.inode, CachedSize::inflate_size(entry.value));
+      }
+    }
   }
 
   Result<> reap_daemon() {
@@ -316,6 +344,7 @@ class Supervisor {
   DaemonIdentity daemon_;
   uint32_t replaced_handover_count_;  // That of the last attempt to replace the binary.
   TimePoint handled_expiry_;
+  TimePoint inflated_expiry_;
   ClaimerProcess claimer_{state_, state_descriptor_};
   CacheInvalidator caches_{mount_.get_channel(state_.get_node_ids()), state_.inodes_with_pages};
 };

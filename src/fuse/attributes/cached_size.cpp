@@ -255,8 +255,7 @@ std::optional<SizeStep> CachedSize::begin_step() {
   const auto step = static_cast<SizeStep>(index);
   switch (step) {
     case SizeStep::kStore:
-      stored_.min = stored_.max =
-          needs_inflation() ? kMinInflatedSize + (get_final_min_size() % kKeptModulus) : target_;
+      stored_.min = stored_.max = needs_inflation() ? inflate_size(get_final_min_size()) : target_;
       discard_observations();
       widen_append_offsets();
       if (stored_.max > kMaxFileSize) {

@@ -61,6 +61,7 @@ class CachedSize {
   // Arbitrary, so that no program uses such an offset itself.
   static constexpr uint64_t kMinInflatedSize = 0x5a3c96e1 * kKeptModulus;
   static_assert(kMinInflatedSize > kMaxFileSize);
+  static uint64_t inflate_size(uint64_t size) { return kMinInflatedSize + (size % kKeptModulus); }
 
   enum class LockedRequest : uint8_t {
     kWrite,     // Can continue the call of the previous one.

@@ -110,7 +110,7 @@ Task<Result<>> SizeInflater::inflate_size(KernelInodeId inode,
   const uint64_t size = sizes_.get_state(inode).get_final_min_size();
   uint64_t& increment = increments_.try_emplace(inode, CachedSize::kMinInflatedSize).first->second;
   if (size <= kMaxFileSize) {
-    increment = CachedSize::kMinInflatedSize - (size - (size % CachedSize::kKeptModulus));
+    increment = CachedSize::inflate_size(size) - size;
   }
   services_.table.get_inode(inode).metadata.attributes.record_discarded_reply();
   guard_.record_inflation(inode);
@@ -166,8 +166,18 @@ void SizeInflater::recover_files() {
   }
 }
 
-void SizeInflater::assume_inflated_size(KernelInodeId inode) {
-  increments_[inode] = CachedSize::kMinInflatedSize;
+void SizeInflater::assume_supervisor_inflation() {
+  for (const RecordedEntry& entry :
+       services_.table.get_record().list_entries(EntryKind::kInflatableSize)) {
+    if (KernelInode& file = services_.table.get_inode(entry.inode); !file.is_immutable) {
+      file.metadata.attributes.record_discarded_reply();
+      assume_inflated_size(entry.inode, entry.value);
+    }
+  }
+}
+
+void SizeInflater::assume_inflated_size(KernelInodeId inode, uint64_t size) {
+  increments_[inode] = CachedSize::inflate_size(size) - size;
   guard_.record_inflation(inode);
   sizes_.change_state(inode, [](CachedSize& state) { state.record_unguarded_size(INT64_MAX); });
 }

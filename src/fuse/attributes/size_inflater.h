@@ -15,6 +15,10 @@ namespace rollfs {
 // docs/design/open-files.md.
 class SizeInflater {
  public:
+  // This long after SharedState::lease_expiry, the supervisor inflates the sizes that the daemon
+  // has not. The other nodes evict this one only 2 s after that expiry.
+  static constexpr Duration kSupervisorDelay = 1s;
+
   SizeInflater(SizeUpdater& sizes, const DescriptorCounts& descriptors, ReplySizeGuard& guard)
       : services_(sizes.get_services()),
         sizes_(sizes),
@@ -24,6 +28,8 @@ class SizeInflater {
 
   void handle_lease_expiry();
   void handle_lease_renewal();
+  // Call it if the daemon may not have run for kSupervisorDelay after the end of its lease.
+  void assume_supervisor_inflation();
 
   // `inode` has been opened with O_APPEND, or has been appended to.
   void record_appender(KernelInodeId inode) { appended_inodes_.insert(inode); }
@@ -48,7 +54,7 @@ class SizeInflater {
   Task<Result<>> inflate_size(KernelInodeId inode, std::shared_ptr<WorkerJob> lock_holder,
                               TimePoint deadline);
   Task<> deflate_sizes();
-  void assume_inflated_size(KernelInodeId inode);
+  void assume_inflated_size(KernelInodeId inode, uint64_t size = 0);
 
   const SizeUpdater::Dependencies& services_;
   SizeUpdater& sizes_;

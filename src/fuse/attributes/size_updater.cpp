@@ -99,6 +99,7 @@ void SizeUpdater::erase_inode(KernelInodeId inode) {
       services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
     }
     publish_history(inode, found->second, {});
+    publish_size(inode, found->second, std::nullopt);
     files_.erase(found);
   }
   notify_waiters(inode);
@@ -209,6 +210,26 @@ void SizeUpdater::publish_history(KernelInodeId inode, File& file, const WriteHi
   }
 }
 
+// An append would take an inflated size as its position, and a dirty last page would supply zeros.
+std::optional<uint64_t> SizeUpdater::get_inflatable_size(const File& file) {
+  return file.size.has_reader() && !file.size.has_writer() && !file.size.is_unreachable() &&
+                 !file.size.is_inflated()
+             ? std::optional(file.size.get_final_min_size())
+             : std::nullopt;
+}
+
+void SizeUpdater::publish_size(KernelInodeId inode, File& file, std::optional<uint64_t> size) {
+  if (std::exchange(file.published_size, size) == size) {
+    return;
+  }
+  RecoveryRecord& record = services_.table.get_record();
+  if (size) {
+    record.set_entry(EntryKind::kInflatableSize, inode, 0, *size);
+  } else {
+    record.erase_entry(EntryKind::kInflatableSize, inode, 0);
+  }
+}
+
 void SizeUpdater::save_state(SnapshotWriter& writer) const {
   std::map<KernelInodeId, WriteHistory> histories;
   for (const auto& [inode, file] : files_) {
@@ -231,6 +252,8 @@ void SizeUpdater::publish_state() {
   for (auto& [inode, file] : files_) {
     file.published_history = {};
     publish_history(inode, file, get_write_history(file));
+    file.published_size.reset();
+    publish_size(inode, file, get_inflatable_size(file));
   }
 }
 
@@ -276,6 +299,10 @@ void SizeUpdater::recover_state() {
   for (const auto& [inode, history] : read_recorded_histories(services_.table.get_record())) {
     inherit_history(inode, history);
     files_[inode].published_history = history;
+  }
+  for (const RecordedEntry& entry :
+       services_.table.get_record().list_entries(EntryKind::kInflatableSize)) {
+    services_.table.get_record().erase_entry(entry.kind, entry.inode, entry.key);
   }
   for (const RecordedEntry& entry :
        services_.table.get_record().list_entries(EntryKind::kSizeCaller)) {
@@ -381,6 +408,7 @@ void SizeUpdater::start_steps(KernelInodeId inode, File& file) {
         .spawn(run_step({*kind, inode, file.serial_number}, has_lookup_count));
   }
   publish_history(inode, file, get_write_history(file));
+  publish_size(inode, file, get_inflatable_size(file));
   if (!file.size.has_pending_caller() && std::exchange(file.has_published_caller, false)) {
     services_.table.get_record().erase_entries(EntryKind::kSizeCaller, inode);
   }

@@ -124,6 +124,7 @@ class SizeUpdater {
     uint32_t overtaken_refetch_count = 0;
     uint64_t forced_caller_key = 0;  // Of the last published SETATTR or LINK.
     WriteHistory published_history;
+    std::optional<uint64_t> published_size;  // See EntryKind::kInflatableSize.
     bool has_published_caller = false;
     std::shared_ptr<WorkerJob> refetch_job;  // Of the running kRefetch.
   };
@@ -140,6 +141,8 @@ class SizeUpdater {
   static WriteHistory get_write_history(const File& file);
   void inherit_history(KernelInodeId inode, const WriteHistory& history);
   void publish_history(KernelInodeId inode, File& file, const WriteHistory& history);
+  static std::optional<uint64_t> get_inflatable_size(const File& file);
+  void publish_size(KernelInodeId inode, File& file, std::optional<uint64_t> size);
   void start_steps(KernelInodeId inode, File& file);
   void notify_waiters(KernelInodeId inode);
   Task<> run_step(Step step, bool has_lookup_count);

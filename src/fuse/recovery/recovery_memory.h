@@ -72,6 +72,7 @@ enum class EntryKind : uint32_t {
   kAcceptingHandle,   // The file handle.
   kReportingRequest,  // The file handle, and the identifier of the FSYNC.
   kProgramLayout,     // 0, and the joined layout hash.
+  kInflatableSize,    // 0, and the cached size of a file that is open only for reading.
 };
 
 // One item of the state that few inodes have.

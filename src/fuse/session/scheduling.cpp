@@ -178,6 +178,12 @@ Task<> KernelSession::monitor_lease() {
   while (true) {
     const TimePoint expiry = backend_->get_lease_expiry();
     const TimePoint now = loop_.get_time();
+    if (now >= shared_state_.lease_expiry.load() + SizeInflater::kSupervisorDelay) {
+      open_files_.get_size_inflater().assume_supervisor_inflation();
+      if (now < expiry) {
+        open_files_.get_size_inflater().handle_lease_renewal();
+      }
+    }
     // After a crash, the end of the last lease dates the losses.
     shared_state_.lease_expiry = std::max(expiry, std::min(shared_state_.lease_expiry.load(), now));
     if (now < expiry) {
