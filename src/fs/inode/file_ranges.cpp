@@ -123,7 +123,7 @@ Task<Result<uint64_t>> FileData::seek_locked(Inode& inode, uint64_t offset, Seek
 
 // What a preallocation keeps while it releases the inode lock.
 struct FileData::Preallocation {
-  Duration max_hold_time = 1s;
+  Duration max_hold_time = 250ms;
   std::optional<uint64_t> hole_count;  // What the previous pass has left.
 };
 

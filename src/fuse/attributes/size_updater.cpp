@@ -129,6 +129,9 @@ void SizeUpdater::begin_request(const Request& request) {
     history.thread_id = thread_id;
     history.is_truncation = request.is_truncation();
     history.is_copy = opcode == FUSE_COPY_FILE_RANGE;
+    history.is_preallocation =
+        opcode == FUSE_FALLOCATE &&
+        request.get_argument<fuse_fallocate_in>().mode == FALLOC_FL_KEEP_SIZE;
     const bool may_extend =
         opcode == FUSE_FALLOCATE &&
         (request.get_argument<fuse_fallocate_in>().mode & FALLOC_FL_KEEP_SIZE) == 0;

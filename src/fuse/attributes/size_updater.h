@@ -33,6 +33,7 @@ struct LockHistory {
   uint32_t thread_id = 0;
   bool is_truncation = false;
   bool is_copy = false;
+  bool is_preallocation = false;  // A FALLOCATE with only FALLOC_FL_KEEP_SIZE.
 };
 
 // The kernel uses its cached size without a request for appends, copies, AIO and page faults, and

@@ -125,7 +125,12 @@ Task<Result<>> WritablePages::pin_for_reply(const Request& request, KernelInodeI
       --file->priority_read_count;
       file->changed.notify_all();
     });
-    while (change_counts_.contains(inode) || must_delay_open(request)) {
+    // A preallocation changes neither the data nor the size, and can take minutes.
+    const auto is_preallocating = [&] {
+      return request.worker_job && services_.sizes.get_lock_history(inode).is_preallocation &&
+             services_.sizes.get_state(inode).is_locked();
+    };
+    while ((change_counts_.contains(inode) && !is_preallocating()) || must_delay_open(request)) {
       co_await file->changed.wait();
     }
   }
