@@ -9,8 +9,9 @@
 **Fix:** A daemon unlocks its marker directory as soon as its connection ends. A new mount tests the directory of each earlier mount with markers before every request, until that mount has ended.
 The lock covers one byte that depends on the mountpoint. With a `flock` of the whole directory, 1 of 20 runs failed, probably because an unrelated daemon that had used the same device number still held it.
 
-Not covered: an earlier daemon that is stopped or hangs. Its markers count only once it is killed or continues, although its eviction has ended the locks.
+A daemon that is stopped or hangs keeps that lock. So a marker also names its node, and counts as soon as the view of the new mount lacks that member.
+Not covered: such a daemon whose mount is still attached at another path, or that has rejoined since the new mount began.
 
 **Cost:** By count: one `fcntl` per request while an earlier mount at the same path that had locks still runs.
 
-**Test:** `regressions/locks/forced_unmount_admits_lock_holder.py`.
+**Test:** `regressions/locks/forced_unmount_admits_lock_holder.py` and `stopped_daemon_admits_lock_holder.py`.

@@ -14,7 +14,7 @@ A marker also names its volume, so a new mount at another path counts the mounts
 Markers used to stay after a kill until a mount at the same path, and after a return to 1.3.0, which made a running mount look ended. Any new daemon now removes those whose device is absent from
 `/sys/class/bdi`, and a predecessor removes its own if its successor has not locked their directory. One empty directory stays for each device number.
 
-Not covered: a mount that is older than the end of the other, an earlier daemon that is stopped (`known_issues/names/stopped_daemon_admits_lock_holder.py`), an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
+Not covered: a mount that is older than the end of the other, an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
 
 **Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. A scan of all processes if a mount finds markers.
 

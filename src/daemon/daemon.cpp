@@ -14,6 +14,7 @@
 #include "node/control/control_protocol.h"
 #include "node/control/control_socket.h"
 #include "node/control/node_commands.h"
+#include "node/incarnation.h"
 #include "node/mount_table.h"
 #include "runtime/combinators.h"
 #include "runtime/cpu_binder.h"
@@ -72,6 +73,25 @@ Task<Result<nlohmann::json>> run_command_on_device(dev_t device_number,
   return handler(std::move(request));
 }
 
+// `node` is set before the first call of a result.
+LockMarkers::Dependencies make_marker_dependencies(const std::unique_ptr<Node>& node) {
+  return {.get_volume_id = [&node] { return node->get_status().volume_id.value_or(0); },
+          .get_node_id =
+              [&node] {
+                Incarnation* const incarnation = node->find_incarnation();
+                return incarnation != nullptr ? incarnation->get_membership().get_node_id()
+                                              : NodeId{};
+              },
+          .is_evicted =
+              [&node](NodeId id) {
+                Incarnation* const incarnation = node->find_incarnation();
+                const auto view =
+                    incarnation != nullptr ? incarnation->get_membership().get_view() : nullptr;
+                return view && id != NodeId{} && id.incarnation <= view->epoch &&
+                       view->find_member(id) == nullptr;
+              }};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
@@ -104,9 +124,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
   session_options.mount_flags = options.mount_flags;
   session_options.request_timeout = get_request_timeout(options);
   session_options.supervisor_id = context.supervisor_id;
-  session_options.lock_markers = daemon->lock_markers_ = std::make_shared<LockMarkers>(
-      "/run/rollfs-locks", context.mountpoint, daemon->device_number_,
-      [self = daemon.get()] { return self->node_->get_status().volume_id.value_or(0); });
+  session_options.lock_markers = daemon->lock_markers_ =
+      std::make_shared<LockMarkers>("/run/rollfs-locks", context.mountpoint, daemon->device_number_,
+                                    make_marker_dependencies(daemon->node_));
   session_options.isolates_workers = true;
   daemon->session_ = TRY(FuseSession::create(*daemon->reactor_, context.channel,
                                              context.shared_state, session_options));

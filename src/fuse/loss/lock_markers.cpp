@@ -41,10 +41,10 @@ bool may_be_in_use(dev_t device) {
 
 LockMarkers::LockMarkers(std::filesystem::path root_directory,
                          const std::filesystem::path& mountpoint, dev_t device_number,
-                         std::function<VolumeId()> get_volume_id)
+                         Dependencies dependencies)
     : root_directory_(std::move(root_directory)),
       mountpoint_checksum_(compute_checksum(std::as_bytes(std::span(mountpoint.native())))),
-      get_volume_id_(std::move(get_volume_id)),
+      dependencies_(std::move(dependencies)),
       device_number_(device_number) {
   // Another user who could lock a directory would hide its markers.
   ::mkdir(root_directory_.c_str(), S_IRWXU);
@@ -58,31 +58,29 @@ LockMarkers::LockMarkers(std::filesystem::path root_directory,
 }
 
 void LockMarkers::set_marker(InodeId file, bool is_locked) {
-  if (!directory_.is_valid() || marked_files_.contains(file) == is_locked) {
+  if (!directory_.is_valid() || marker_paths_.contains(file) == is_locked) {
     return;
   }
-  const std::filesystem::path path = get_marker_path(file);
   if (is_locked) {
-    marked_files_.insert(file);
-    ::mknod(path.c_str(), S_IFREG, 0);
+    ::mknod((marker_paths_[file] = get_marker_path(file)).c_str(), S_IFREG, 0);
   } else {
-    marked_files_.erase(file);
-    ::unlink(path.c_str());
+    ::unlink(marker_paths_.extract(file).mapped().c_str());
   }
 }
 
 // Release 1.3.0 has no markers, and does not lock the directory.
 void LockMarkers::record_handover() {
   if (is_enabled() && !has_other_daemon(directory_, mountpoint_checksum_)) {
-    for (const InodeId file : marked_files_) {
-      ::unlink(get_marker_path(file).c_str());
+    for (const auto& [file, path] : marker_paths_) {
+      ::unlink(path.c_str());
     }
   }
 }
 
 void LockMarkers::find_earlier_mounts() {
   for (const Marker& marker : list_markers(device_number_)) {
-    if (!marked_files_.contains(marker.file) || marker.path != get_marker_path(marker.file)) {
+    if (const auto own = marker_paths_.find(marker.file);
+        own == marker_paths_.end() || own->second != marker.path) {
       ::unlink(marker.path.c_str());
     }
   }
@@ -98,6 +96,11 @@ void LockMarkers::find_earlier_mounts() {
       continue;
     }
     EarlierMount mount{open_directory(directory), markers.front().mountpoint_checksum};
+    for (const Marker& marker : markers) {
+      if (marker.volume_id == get_volume_id()) {
+        mount.nodes.insert(marker.node);
+      }
+    }
     // A running mount at another path is another node.
     if (mount.mountpoint_checksum == mountpoint_checksum_ ||
         (markers.front().volume_id == get_volume_id() &&
@@ -110,18 +113,20 @@ void LockMarkers::find_earlier_mounts() {
 
 LockMarkers::FilesByDevice LockMarkers::take_ended_mounts() {
   FilesByDevice files;
-  std::erase_if(earlier_mounts_, [&](const auto& entry) {
-    const auto& [device, mount] = entry;
-    if (has_other_daemon(mount.directory, mount.mountpoint_checksum)) {
-      return false;
-    }
-    for (const Marker& marker : list_markers(device)) {
-      if (marker.mountpoint_checksum == mount.mountpoint_checksum) {
-        files[device].insert(marker.file);
+  for (auto entry = earlier_mounts_.begin(); entry != earlier_mounts_.end();) {
+    auto& [device, mount] = *entry;
+    const bool has_ended = !has_other_daemon(mount.directory, mount.mountpoint_checksum);
+    // A daemon that is stopped keeps its lock on the directory.
+    if (std::erase_if(mount.nodes, dependencies_.is_evicted) > 0 || has_ended) {
+      for (const Marker& marker : list_markers(device)) {
+        if (marker.mountpoint_checksum == mount.mountpoint_checksum &&
+            (has_ended || dependencies_.is_evicted(marker.node))) {
+          files[device].insert(marker.file);
+        }
       }
     }
-    return true;
-  });
+    entry = has_ended ? earlier_mounts_.erase(entry) : std::next(entry);
+  }
   return files;
 }
 
@@ -139,7 +144,7 @@ void LockMarkers::remove_markers(const FilesByDevice& files) const {
 
 VolumeId LockMarkers::get_volume_id() {
   if (!volume_id_) {
-    volume_id_ = get_volume_id_();
+    volume_id_ = dependencies_.get_volume_id();
   }
   return *volume_id_;
 }
@@ -149,8 +154,10 @@ std::filesystem::path LockMarkers::get_directory(dev_t device) const {
 }
 
 std::filesystem::path LockMarkers::get_marker_path(InodeId file) {
-  return get_directory(device_number_) / fmt::format("{:08x} {} {} {:x}", mountpoint_checksum_,
-                                                     file.number, file.generation, get_volume_id());
+  const NodeId node = dependencies_.get_node_id();
+  return get_directory(device_number_) /
+         fmt::format("{:08x} {} {} {:x} {:x} {:x}", mountpoint_checksum_, file.number,
+                     file.generation, get_volume_id(), node.slot, node.incarnation);
 }
 
 std::vector<LockMarkers::Marker> LockMarkers::list_markers(dev_t device) const {
@@ -158,7 +165,8 @@ std::vector<LockMarkers::Marker> LockMarkers::list_markers(dev_t device) const {
   for (const std::filesystem::path& path : list_proc_directory(get_directory(device))) {
     Marker& marker = markers.emplace_back(Marker{path});
     std::istringstream(path.filename()) >> std::hex >> marker.mountpoint_checksum >> std::dec >>
-        marker.file.number >> marker.file.generation >> std::hex >> marker.volume_id;
+        marker.file.number >> marker.file.generation >> std::hex >> marker.volume_id >>
+        marker.node.slot >> marker.node.incarnation;
   }
   return markers;
 }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/file_descriptor.h"
+#include "base/node_id.h"
 #include "format/file_types.h"
 #include "format/superblock.h"
 
@@ -23,10 +24,16 @@ class LockMarkers {
  public:
   using FilesByDevice = std::map<dev_t, std::set<InodeId>>;
 
+  // Called only when the mount has a lock or serves a request.
+  struct Dependencies {
+    std::function<VolumeId()> get_volume_id;
+    std::function<NodeId()> get_node_id;     // NodeId{} while the node is not a member.
+    std::function<bool(NodeId)> is_evicted;  // False then.
+  };
+
   LockMarkers() = default;
-  // `get_volume_id` is called once, when the mount has a lock or serves a request.
   LockMarkers(std::filesystem::path root_directory, const std::filesystem::path& mountpoint,
-              dev_t device_number, std::function<VolumeId()> get_volume_id);
+              dev_t device_number, Dependencies dependencies);
 
   [[nodiscard]] bool is_enabled() const { return directory_.is_valid(); }
   void set_marker(InodeId file, bool is_locked);
@@ -38,7 +45,7 @@ class LockMarkers {
   // markers at this mountpoint, and the ended or detached ones of this volume.
   void find_earlier_mounts();
   [[nodiscard]] bool has_earlier_mounts() const { return !earlier_mounts_.empty(); }
-  // Returns the markers of those that have ended since the last call.
+  // Returns the markers of those that have ended or been evicted since the last call.
   FilesByDevice take_ended_mounts();
   void remove_markers(const FilesByDevice& files) const;
 
@@ -47,12 +54,14 @@ class LockMarkers {
     std::filesystem::path path;
     uint32_t mountpoint_checksum = 0;
     VolumeId volume_id = 0;
+    NodeId node;  // It was granted the lock.
     InodeId file;
   };
 
   struct EarlierMount {
     FileDescriptor directory;
     uint32_t mountpoint_checksum = 0;
+    std::set<NodeId> nodes;  // Those of its markers that have not been taken.
   };
 
   VolumeId get_volume_id();
@@ -62,11 +71,11 @@ class LockMarkers {
 
   std::filesystem::path root_directory_;
   uint32_t mountpoint_checksum_ = 0;
-  std::function<VolumeId()> get_volume_id_;
+  Dependencies dependencies_;
   std::optional<VolumeId> volume_id_;
   dev_t device_number_ = 0;
   FileDescriptor directory_;  // Invalid if nothing is stored.
-  std::set<InodeId> marked_files_;
+  std::map<InodeId, std::filesystem::path> marker_paths_;
   std::map<dev_t, EarlierMount> earlier_mounts_;
 };
 
