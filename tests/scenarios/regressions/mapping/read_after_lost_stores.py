@@ -12,7 +12,7 @@ the stored range, and exits with status 0 if that succeeds:
 import os
 import sys
 import time
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Connection, wait
 
 from fault_cluster import ControlledCluster, exit_with_verdict, write_file
 from regressions.mapping.exit_hides_lost_stores import DATA, TIMEOUT, start_process
@@ -39,6 +39,8 @@ def run_job(path: str, connection: Connection) -> None:
 
 
 def load_pages(path: str, connection: Connection) -> None:
+    """Dies of SIGBUS if the file has been marked, as after a timeout of the scan of /proc."""
+    connection.send("started")
     mapping = map_file(os.open(path, os.O_RDWR), len(DATA))
     connection.send(mapping.raw)
     connection.recv()
@@ -53,7 +55,8 @@ def main(variants: tuple[str, ...] = ("unlinked", "named")) -> int:
             cluster.control_node(1, "crash")
         cluster.wait_until_healthy()
         time.sleep(3)  # The scans of /proc end.
-        loader, _ = start_process(load_pages, cluster.get_path(1, variants[-1]))
+        loader, loader_connection = start_process(load_pages, cluster.get_path(1, variants[-1]))
+        assert wait([loader_connection, loader.sentinel], TIMEOUT), "the load has not ended"
         actual = {}
         for name, (job, connection) in jobs.items():
             if job.is_alive():
@@ -62,6 +65,7 @@ def main(variants: tuple[str, ...] = ("unlinked", "named")) -> int:
             assert job.exitcode is not None, f"job={name} still runs after {TIMEOUT} s"
             actual[name] = {0: "current", STALE_STATUS: "stale"}.get(job.exitcode, "error")
         loader.kill()
+        loader.join()
     print(f"reads of the jobs: expected=current or error {actual=}")
     return int("stale" in actual.values())
 
