@@ -13,7 +13,8 @@ With a file of 1 MiB, 300 rounds of one store and `msync` took 1.3 s before and 
 so within the noise). Each `msync` now drops the pages, so a program that uses the whole file reloads it; that was measured earlier as 6 to 100 times slower.
 
 **Still open:** more than 4 MiB of dirty pages, and in a larger file the write-backs that drop no page: those of `msync`, `fsync`, `stat`, `rename` and the kernel's own. Other threads can
-store during those, so one commit would not make them a prefix. Dropping the pages first would make each `msync` reload the mapping. That was not attempted.
+store during those, so one commit would not make them a prefix. One attempt started a flush at each write-back, as in a small file, and was removed. It still tore 3 of 16 files of 8 MiB; the cause was not traced.
+One store, an `msync` and a pass over a mapping of 64 MiB then took 46 to 55 ms instead of 2.0 to 2.1 ms (three means of 20 rounds each).
 
 **Cost:** Such a flush takes one request per dirty page, up to 1,024, instead of one per run (counted).
 
