@@ -316,7 +316,8 @@ Task<Result<>> Operations::lock_parents(uint32_t thread_id, KernelInodeId parent
                                         std::set<KernelInodeId> other_parents) {
   const InodeId id = CO_TRY(resolve_inode(parent));
   std::set<InodeId> ids = {id};
-  std::vector<std::shared_ptr<const void>> changes;
+  // The caller holds the kernel's lock on `parent`, also if the other one is unknown.
+  std::vector changes{directory_mover_.begin_directory_change(parent, parent)};
   for (const KernelInodeId other_parent : other_parents) {
     if (const Result<InodeId> other_id = resolve_inode(other_parent);
         other_id && table_.get_inode(other_parent).is_directory) {
