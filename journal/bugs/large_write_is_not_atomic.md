@@ -24,7 +24,8 @@ of the inode lock until the last part. A wrong size only delays other calls: eac
 - A caller that gets no CPU for 2 s between two parts loses the lock.
 
 **Cost:** One read of `/proc` for each request of 512 KiB or more that is a whole `read` or `write`, and five on another thread for a split call.
-`stat` and small reads wait for a whole large write. A call that ends early at the end of a request blocks its file for 2 s.
+One thread on a loaded machine, in three alternating runs: cached reads of 1 MiB fell from 2,860-3,340 to 1,610-1,790 MiB/s, and those of 8 MiB from 2,970-3,220 to 2,120-2,720 MiB/s.
+Writes stayed between 320 and 390 MiB/s. `stat` and small reads wait for a whole large write. A call that ends early at the end of a request blocks its file for 2 s.
 
 **Test:** `regressions/sizes/large_write_is_not_atomic.py` and `large_call_releases_lock.py`. `known_issues/data/crash_tears_large_write.py` and
 `segmented_write_is_not_atomic.py` show the rest.

@@ -15,4 +15,4 @@ Nothing helps while the [supervisor is stopped too](stopped_node_stale_mapping.m
 
 **Cost:** One entry of the recovery memory per such file, which its first `open` inserts and its last `close` removes.
 
-**Test:** `tests/scenarios/regressions/sizes/stopped_daemon_short_copy.py`.
+**Test:** `tests/scenarios/regressions/sizes/stopped_daemon_short_copy.py`. `known_issues/kernel/stopped_daemon_writer_short_copy.py` shows the rest.

@@ -16,4 +16,4 @@ aborts the connection before the daemon learns of it, and each notification then
 
 **Cost.** None.
 
-**Test.** `known_issues/kernel/stopped_node_serves_old_page.py` and `known_issues/records/stopped_node_short_copy.py`.
+**Test.** `known_issues/kernel/stopped_node_serves_old_page.py`, `known_issues/records/stopped_node_short_copy.py` and `known_issues/kernel/forced_unmount_short_copy.py`.

@@ -18,8 +18,8 @@ from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 SIZE = 1000
 
 
-def copy_on_request(path: str, connection: Connection) -> None:
-    source, target = os.open(path, os.O_RDONLY), os.memfd_create("copy")
+def copy_on_request(path: str, flags: int, connection: Connection) -> None:
+    source, target = os.open(path, flags), os.memfd_create("copy")
     size = os.sendfile(target, source, 0, MIB)
     connection.send("opened")
     connection.recv()
@@ -29,13 +29,15 @@ def copy_on_request(path: str, connection: Connection) -> None:
     connection.send((size, os.lseek(source, 0, os.SEEK_END)))
 
 
-def main() -> int:
+def main(flags: int = os.O_RDONLY) -> int:
     with Cluster(3, arguments=("-o", "hard")) as cluster:
         write_file(cluster.get_path(0, "log"), bytes(SIZE))
         daemon_id = cluster.wait_until_healthy()[1]["pid"]
         connection, child_connection = multiprocessing.Pipe()
         multiprocessing.Process(
-            target=copy_on_request, args=(cluster.get_path(1, "log"), child_connection), daemon=True
+            target=copy_on_request,
+            args=(cluster.get_path(1, "log"), flags, child_connection),
+            daemon=True,
         ).start()
         child_connection.close()
         connection.recv()
