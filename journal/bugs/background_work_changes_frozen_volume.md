@@ -13,6 +13,9 @@ The gate closes only after the first flush, which can need the space that the cl
 In the first version, the reclaim of a large file under a snapshot could wait for the paused cleanup, so `freeze` timed out. The cleanup now still removes a backlog of entries
 (`SnapshotRetentionTest.FreezeOutlastsAReclaimThatItsEntriesThrottle`).
 
+A tester, a model, found that a resumed assignment kept its lock at the gate, so a `quota set` on another node made `freeze` time out. It now releases the lock, and walks its tree again after the thaw
+(`freeze_deadlocks_with_quota_assignment.py`).
+
 Holding the admission of the space manager would have covered all writers at once. It was rejected, since its waiters hold locks that reads need.
 Failing `thaw` after any commit would have broken the backups that take an instant snapshot.
 

@@ -14,8 +14,11 @@ That left a file without its lost link if it changed during all three counts, as
 A healthy link that moves is missed by one count in three or fewer, so hardly by all.
 
 A count could still double a link that kept moving, which hid the lost one. Failing instead would have let [one healthy link that keeps moving](online_repair_links_healthy_files.md) block every repair.
-The earlier guess was that an exact count has to stop all renames. It has to stop only those of one file: the recounts record its directories, and `has_all_names` locks those and its last parent together.
+The earlier guess was that an exact count has to stop all renames. It has to stop only those of one file: the recounts record its directories, and `count_unproven_links` locks those and its last parent together.
 That count can be too low, but never too high. A file with several links is now recounted until it gives that proof, and otherwise gets a name in `lost+found`.
+A tester, a model, found that healthy files with three or four links that move among 1,000 directories then got that name (`online_repair_links_files_with_several_moving_links.py`).
+A file now gets it only if each locked count has missed exactly one name, or each plain count has missed any. So a file can still lose a link if several others keep moving, and one with two
+moving links can get a needless name. A threshold on the sum of the counts was rejected on paper: a link that moves often is counted about as in a Poisson distribution.
 Holding the inode's lock during a count was rejected, since a rename waits for it with its directories locked.
 
 **Cost.** Per repair of a directory, one more scan of the records if the volume has hard links, and up to two more scans and listings of all directories if candidates change, or 15 if one has lost a link (counted). Calls in the directories of such a file wait while those are listed.

@@ -365,9 +365,16 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   CO_TRY(co_await counter->count_names(is_never_cancelled));
   CO_TRY(co_await counter->find_changed_links(is_cancelled));  // Follows the last counted name.
   std::set<InodeId> candidates = counter->list_candidates();
+  // Several links that move can escape both kinds of count, so a loss must show in each of one
+  // kind.
+  std::set<InodeId> incomplete_files = candidates;  // Each count has had too few of their names.
+  std::set<InodeId> unsteady_files;  // A count under locks has missed several of their names.
   std::set<InodeId> repaired_directories;
   for (int recount_count = 0;; ++recount_count) {
     const bool is_last_count = recount_count >= kMaxRecountCount;
+    std::erase_if(incomplete_files, [&](InodeId file) {
+      return counter->get_name_count(file) >= counter->get_link_count(file);
+    });
     if (recount_count == kMaxIncompleteRecountCount) {
       for (const InodeId file : candidates) {
         counter->add_suspect(file);
@@ -381,8 +388,13 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
     });
     if (is_last_count) {
       for (const InodeId file : std::set(candidates)) {
-        if (recount_count == kMaxIncompleteRecountCount ||
-            CO_TRY(co_await has_all_names(services, file, parents[file]))) {
+        const uint32_t unproven_count =
+            CO_TRY(co_await count_unproven_links(services, file, parents[file]));
+        if (unproven_count > 1) {
+          unsteady_files.insert(file);
+        }
+        if (unproven_count == 0 || recount_count == kMaxIncompleteRecountCount ||
+            (unsteady_files.contains(file) && !incomplete_files.contains(file))) {
           candidates.erase(file);
         }
       }

@@ -328,12 +328,12 @@ Result<> require_absence_or_damage(const Error& error) {
 
 }  // namespace
 
-Task<Result<bool>> has_all_names(const NamespaceServices& services, InodeId id,
-                                 std::set<InodeId>& parents) {
+Task<Result<uint32_t>> count_unproven_links(const NamespaceServices& services, InodeId id,
+                                            std::set<InodeId>& parents) {
   const Result<InodeFields> earlier = co_await services.inodes.read_fields(id);
   if (!earlier) {
     CO_TRY(require_absence_or_damage(earlier.error()));
-    co_return true;
+    co_return 0U;
   }
   if (const Result<InodeId> parent = co_await services.inodes.identify_inode(earlier->last_parent);
       parent && *parent != id) {
@@ -351,14 +351,14 @@ Task<Result<bool>> has_all_names(const NamespaceServices& services, InodeId id,
   const Result<InodeFields> fields = co_await services.inodes.read_fields(id);
   if (!fields) {
     CO_TRY(require_absence_or_damage(fields.error()));
-    co_return true;
+    co_return 0U;
   }
   // A name that is newer than this call still exists, unless a link has been removed.
   if (fields->last_parent != earlier->last_parent && !fields->has_removed_link &&
       std::ranges::count(parents, fields->last_parent, &InodeId::number) == 0) {
     ++name_count;
   }
-  co_return name_count >= fields->link_count;
+  co_return fields->link_count - std::min(name_count, fields->link_count);
 }
 
 Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,

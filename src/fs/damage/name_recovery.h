@@ -19,9 +19,9 @@ Task<Result<std::set<InodeId>>> recover_names(const NamespaceServices& services,
                                               std::set<InodeId> repaired_directories,
                                               bool is_last_count);
 
-// Returns true if the file `id` provably has a name for each link, or needs none. Counts its names
+// Returns at least the number of links of the file `id` that lack a name. Counts its names
 // in `parents` while all those are locked, so a name that moves counts once. Adds the last parent.
-Task<Result<bool>> has_all_names(const NamespaceServices& services, InodeId id,
-                                 std::set<InodeId>& parents);
+Task<Result<uint32_t>> count_unproven_links(const NamespaceServices& services, InodeId id,
+                                            std::set<InodeId>& parents);
 
 }  // namespace rollfs

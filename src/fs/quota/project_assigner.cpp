@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/background_change.h"
 #include "fs/system/inode_batches.h"
 #include "runtime/combinators.h"
 
@@ -29,7 +30,8 @@ Task<> ProjectAssigner::resume_assignments() {
   while (true) {
     Duration delay = kPollInterval;
     if (co_await quotas_.load_limits() && quotas_.get_assignment() &&
-        volume_.view->coordinator == volume_.get_node_id()) {
+        volume_.view->coordinator == volume_.get_node_id() &&
+        !volume_.background_gate.is_closed()) {
       if (const Result<> result = co_await lock_and_finish_assignment(); !result) {
         log_warning("the assignment of a directory tree to its quota will be retried: {}",
                     result.error().to_string());
@@ -61,7 +63,7 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
     assignment_ = *stored.assignment;
     creates_project_ = stored.find_project(assignment_.root).has_value();
     if (assignment_.pending_directories.empty()) {
-      const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+      const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
       // This also recalls the grants, which were computed from a part of the usage.
       CO_TRY(co_await quotas_.change_limit({QuotaType::kProject, assignment_.new_project},
                                            end_if_complete));
@@ -83,7 +85,7 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
 
 Task<Result<>> ProjectAssigner::assign_pending_directory(InodeId root) {
   CO_TRY(co_await defer_if_damaged(root, assign_tree(root)));
-  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   co_return co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
     if (!stored.assignment) {
       return {};
@@ -135,7 +137,7 @@ Task<Result<>> ProjectAssigner::store_progress(std::vector<StartedBatch>& batche
     std::ranges::copy(batches.back().directories, std::back_inserter(finished));
   }
   StartedBatch next{stack.size() - std::min(stack.size(), kMaxConcurrentDirectoryCount)};
-  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   const Result<> result =
       co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
         if (!stored.assignment) {
@@ -181,7 +183,7 @@ Task<Result<>> ProjectAssigner::assign_directory(ListedInode directory,
 
 // The index lock excludes every call that has read the project of the directory.
 Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInode directory) {
-  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   const LockedDirectory locked =
       CO_TRY(co_await services_.directories.lock(directory.id, LockMode::kExclusive));
   const LockedInode inode =
@@ -202,7 +204,7 @@ Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInod
 }
 
 Task<Result<>> ProjectAssigner::mark_files(std::vector<ListedInode> files) {
-  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   CO_TRY(co_await quotas_.load_limits());
   std::vector<Task<Result<>>> tasks;
   std::vector<InodeId> ids;
