@@ -122,10 +122,23 @@ bool ReferenceTable::is_only_holder(InodeId id) const {
   return is_private(id) && references_.contains(id.number);
 }
 
+std::vector<InodeId> ReferenceTable::list_requested_inodes() const {
+  std::vector<InodeId> ids;
+  for (const auto& [number, reference] : references_) {
+    if (reference.is_requested) {
+      ids.push_back({number, reference.generation});
+    }
+  }
+  return ids;
+}
+
 // Only the reclaimer of an orphan requests EX on the open lock of a referenced inode.
 void ReferenceTable::handle_conflict(LockName name, LockMode requested_mode) {
   if (const std::optional<InodeId> id = find(name.number);
       id && requested_mode == LockMode::kExclusive) {
+    if (const auto found = references_.find(name.number); found != references_.end()) {
+      found->second.is_requested = true;
+    }
     volume_.kernel_cache.drop_idle_references(*id);
   }
 }

@@ -52,6 +52,8 @@ class ReferenceTable : private LockHooks {
   [[nodiscard]] bool is_private(InodeId id) const { return private_records_.contains(id.number); }
   // True if this node references the inode, and it is private.
   [[nodiscard]] bool is_only_holder(InodeId id) const;
+  // Returns the referenced inodes whose open lock another node has asked for.
+  [[nodiscard]] std::vector<InodeId> list_requested_inodes() const;
   [[nodiscard]] size_t get_count() const { return references_.size(); }
 
   void save_state(SnapshotWriter& writer) const;
@@ -60,6 +62,7 @@ class ReferenceTable : private LockHooks {
  private:
   struct Reference {
     uint32_t generation = 0;
+    bool is_requested = false;  // A reclaimer has asked for the open lock.
     uint64_t count = 0;
     LockGuard open_guard;
     LockGuard name_guard;

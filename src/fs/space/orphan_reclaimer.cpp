@@ -15,6 +15,7 @@ constexpr size_t kMaxDeferredCount = 8192;
 // For an orphan whose grace period has begun on another node. Each adopter would otherwise restart
 // it.
 constexpr Duration kMaxResumedDeferral = 10s;
+constexpr Duration kDropRepetitionInterval = 15s;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
 // Another node that has not dropped its reference after this long is taken to have the file open.
@@ -68,6 +69,7 @@ OrphanReclaimer::OrphanReclaimer(Volume& volume, SlotTable& table, SpaceManager&
       tasks_(volume.get_loop()),
       scan_task_(volume.get_loop()) {
   scan_task_.spawn(run_idle_reference_scan());
+  scan_task_.spawn(repeat_reference_drops());
 }
 
 void OrphanReclaimer::drop_link(Inode& inode, Timestamp time) {
@@ -220,6 +222,32 @@ Task<> OrphanReclaimer::run_idle_reference_scan() {
         spawn_reclaim(*orphan);
       }
       if (references_.find(id.number) == id) {
+        volume_.kernel_cache.drop_idle_references(id);
+      }
+    }
+  }
+}
+
+// The request for the open lock of a temporary file can precede its link, after which the kernel
+// caches it again. Its removal causes no second request.
+Task<> OrphanReclaimer::repeat_reference_drops() {
+  while (true) {
+    co_await sleep_for(volume_.get_loop(), kDropRepetitionInterval);
+    std::vector<InodeId> ids = references_.list_requested_inodes();
+    for (const ListedOrphan& orphan : pending_orphans_) {
+      ids.push_back(orphan.id);
+    }
+    const auto is_idle = [this](InodeId id) {
+      return references_.find(id.number) == id &&
+             volume_.kernel_cache.get_open_counts(id).total == 0;
+    };
+    for (const InodeId id : ids) {
+      if (!is_idle(id)) {
+        continue;
+      }
+      const Result<InodeFields> fields = co_await inodes_.read_fields(id);
+      if (fields && fields->is_temporary && fields->has_removed_link && fields->link_count == 0 &&
+          is_idle(id)) {
         volume_.kernel_cache.drop_idle_references(id);
       }
     }

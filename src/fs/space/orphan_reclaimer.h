@@ -108,6 +108,7 @@ class OrphanReclaimer {
   Task<Result<>> free_inode(InodeId id, TablePosition position);
   Task<> resume_truncation(InodeId id, TablePosition position);
   Task<> run_idle_reference_scan();
+  Task<> repeat_reference_drops();
 
   Volume& volume_;
   SlotTable& table_;
