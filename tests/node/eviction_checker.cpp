@@ -18,6 +18,9 @@ constexpr Duration kMaxOutage = 20s;
 constexpr Duration kMinFailureInOutage = 7500ms;
 constexpr Duration kMinFailureAfterRecovery = 4s;
 constexpr Duration kMaxAccumulatedFailure = 30s;
+// The limits of "Lag" in docs/design/slow-nodes.md.
+constexpr Duration kMaxLagPerFailure = 3500ms;
+constexpr Duration kLagTimeout = 7500ms;
 constexpr Duration kSampleInterval = 100ms;
 
 // Returns how long the coordinator must observe `fault` before it evicts.
@@ -125,8 +128,14 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
       ((fault == Fault::kIsolateNode || fault == Fault::kGrayFault) && deadlines_.size() == 2);
   // The eviction ends a failure, unless the victim can rejoin and fail its links again.
   const Duration failure_duration = is_either_side ? duration : std::min(duration, *timeout);
-  const bool is_overdue =
-      accumulate_failure(links, start_time, failure_duration + kMaxDetectionLag);
+  bool is_overdue = accumulate_failure(links, start_time, failure_duration + kMaxDetectionLag);
+  if (std::ranges::count(links, Link(node_index, node_index)) > 0) {
+    FailureSum& sum = disk_lag_sums_[node_index];
+    sum = {start_time + duration,
+           std::min(duration, kMaxLagPerFailure) +
+               (start_time - sum.end_time < kMaxDetectionLag ? sum.duration : 0s)};
+    is_overdue |= sum.duration >= kLagTimeout;
+  }
   if (duration + kMaxDetectionLag < *timeout) {
     if (!is_overdue) {
       return;
@@ -142,6 +151,10 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
 
 void EvictionChecker::record_compound_fault(Duration duration) {
   std::ranges::fill(expected_ids_, std::nullopt);
+  for (size_t index = 0; index < deadlines_.size(); ++index) {
+    disk_lag_sums_[index] = {cluster_.get_simulator().get_elapsed_time(),
+                             std::min(duration, kLagTimeout)};
+  }
   const bool is_overdue = accumulate_failure(list_links(std::nullopt, 0),
                                              cluster_.get_simulator().get_elapsed_time() - duration,
                                              duration + kMaxDetectionLag);

@@ -52,6 +52,7 @@ class EvictionChecker {
   FailureSum outage_;
   bool has_recovery_in_outage_ = false;
   std::map<Link, FailureSum> link_sums_;
+  std::map<size_t, FailureSum> disk_lag_sums_;  // By node, of failures in close succession.
   std::optional<TaskScope> sampler_;
 };
 
