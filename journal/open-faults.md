@@ -9,8 +9,8 @@ mostly under the same name. For those in no row of this table, no fix has been b
 
 | State of the fix | Scenarios |
 |---|---|
-| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `bystander_blocks_reads`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | [`directory_rename_after_kill_publishes_loss`](bugs/remote_directory_rename_publishes_loss.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, `preallocation_stalls_remote_truncation` |
+| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Tried, and failed or undone** | `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
@@ -24,8 +24,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
   [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
-- The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node has recorded them, and through older hard links of 1.3.0 or format 1.
-  A process that exits without checking `close` [can learn nothing](bugs/exit_hides_lost_stores.md) of a loss, and readers get no error before the rejoin, on format 1 or in [narrow cases](bugs/unchecked_descriptor_hides_lost_stores.md).
+- The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node or its adopter has recorded them, and through older hard links of 1.3.0.
+  A process that exits without checking `close` [can learn nothing](bugs/exit_hides_lost_stores.md) of a loss, and readers get no error in [narrow cases](bugs/unchecked_descriptor_hides_lost_stores.md), or [beyond 256 dirty files](bugs/lost_stores_readable_before_rejoin.md).
 - The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans if it runs out of space or the rejoin takes over 25 s.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon. Its file then gives `EIO`.
@@ -39,19 +39,18 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 - A sector that reads back correctly and reverts later is served without an error, and `fsck` misses such a reverted rename within one directory.
 - A converted group whose last record is in use has no copy of its header.
-- An offline rebuild erases the damage list.
 - Record 0 has no copy. If it is zeroed on a volume without snapshots, that is listed as damage, but no quota is enforced or set until `fsck --repair`.
-- An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file whose other link keeps moving, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
-  A quota whose top directory has lost its name and its inode can be deleted only after `fsck --repair`. `snapshot destroy --wait` can give `ENOSPC` after the destruction.
+- An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file with several other links that keep moving, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
+  A quota whose top directory has lost its name and its inode can be deleted only after `fsck --repair`.
   `snapshot diff` waits 30 s for a lost copy of a record.
-- The conversion of a directory restarts after an interruption, and stops at its first damaged bucket.
+- The conversion of a directory restarts after an interruption.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap and stale copies of its header makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
 - In format 1, a [damaged last log entry](bugs/damaged_last_entry_dropped.md) without an intact copy is dropped silently unless an `fsync` has confirmed it, and a damaged log header
   [needs an outage](bugs/damaged_log_needs_outage.md) of all nodes. So does a [damaged slot](bugs/damaged_slot_hides_names.md), which gives `EIO` in all shared directories.
 - In format 2 that remains for a sector that leads to pending names and is damaged between the replay and the adoption. A table sector without a copy in the log leaks
   its space until a repair.
-- An old disk image that is restored under live nodes corrupts the volume. It is [noticed](self-checking-log.md#a-restored-disk) only in format 2, after up to 1 s, by a node that has changed something since the image.
+- An old disk image that is restored under live nodes corrupts the volume. It is [noticed](bugs/restored_image_under_idle_node.md) after up to 1 s, and only if a live log has an entry since the image.
 - After a repair without space has [left blocks with two owners](bugs/repair_leaves_two_owners.md), removals free nothing, and some writes and mappings fail until the next one.
 - In format 1, the salvage of a damaged log can put [an old version](bugs/replay_restores_stale_sector.md) over a destroyed sector, if that version is at most the number of lost entries plus 1.
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
@@ -64,14 +63,14 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 ### Failures and rejoins
 
 - An [interrupted change](interrupted-calls.md) still gives `EIO`, also on a `hard` mount, if its record is gone: after 16 further replays of its slot (in format 1, once another node
-  reuses it), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
+  reuses it, which only a coordinator that has seen the failure avoids), after a salvage, if it overlaps the conversion to format 2, or if it was forwarded, the sender was unreachable for 25 s, and the server has restarted or speaks protocol 1.2.
   So does one whose file was freed or whose process lost a file lock, and every resent call if one was running at two crashes in a row, or at six by `SIGKILL`.
   A rejoin or a crash [forgets](handover-audit.md) which calls the kernel repeats, so one that loses a second race gives `ESTALE`.
 - The successor of a daemon of 1.3.0 does not get `LockHistory`, so it can take a failed first append for the rest of a call, and fail the next write too.
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
-- A daemon without fork events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). A former holder [can write through a new mount](bugs/lost_lock_holder_uses_new_mount.md) in some cases.
+- A daemon with neither the connector nor perf events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). A former holder [can write through an older mount](bugs/lost_lock_holder_uses_new_mount.md).
 - During a lease expiry, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.
   Each file gets a forced size update.
@@ -93,25 +92,24 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
   Overwrites failed after three or four kills.
-- Simulator seed 1199 once stalled for 30.2 s on a nearly full volume across two failures, and then gave `ENOSPC`. Not traced.
+- Simulator seed 1199 once [stalled for 30.2 s](bugs/simulator_seeds_on_small_volumes.md) on a nearly full volume across two failures, and then gave `ENOSPC`. An eviction in seed 7322 was not traced.
 - A replay waits for every member, and for up to an hour if the spare space is exhausted. Joins are refused before that, so only repeated writes or simultaneous joins exhaust it. Each mount in a failed node's slot takes up to 64 KiB of it.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
-  100 ms on SCSI or 1 s on NVMe; the writes of a killed `mkfs` or `fsck --repair`; a fenced node's writes outside its log, which a growth
-  makes; a reused log on format 1; and late writes to both superblocks. Under protocol 1.2, one reverted view and a crash of all nodes can need `fsck --repair`.
+  100 ms on SCSI or 1 s on NVMe; the writes of a killed `mkfs` or `fsck --repair`; the zeros of a fenced
+  node's growth; a reused log on format 1; and [both superblocks](bugs/late_writes_revert_both_copies.md), if their writer is fenced or runs 1.3.0. Under protocol 1.2, one reverted view and a crash of all nodes can need `fsck --repair`.
 - A host with the initiator name of another that is [paused throughout the check](bugs/cloned_hosts_join_together.md) is not refused; the paused one stops when it resumes. On iSCSI, no node joins beyond about 800 registrations.
-- Calls wait instead of failing if all sampled members have lost the disk and were evicted together, or [ended within 5 s](bugs/soft_mount_waits_forever.md) of the eviction. They fail
+- Calls [wait instead of failing](bugs/soft_mount_waits_forever.md) if all members of the view answer and lack the disk while a new node has taken over the volume. They fail
   during an outage of the whole disk if half of those members are also unreachable, or one after 30 s.
 - While the disk does not answer, a killed daemon stays, with its sockets open, so peers notice its death only by its silence.
 - A dead node's robust mutexes [stay locked](bugs/lmdb_hides_last_commit.md), except those of LMDB 0.9. A futex [wakes no remote thread](bugs/remote_semaphore_post_ignored.md) that is uninspectable, or uses io_uring or priority inheritance.
-- An unmount that has over about 50 TiB to free [ends like a crash](bugs/leaving_adopter_stalls_scratch.md).
-- A daemon that is restarted while `syslog` blocks [logs nothing](bugs/blocked_log_keeps_stale_pages.md).
+- A temporary file that was linked after a rejoin [can stay allocated](bugs/linked_temporary_file_is_never_freed.md) after its removal if its holder runs 1.3.0, and probably across a live upgrade.
+- A member that starts to unmount during `grow` [can delay](bugs/grow_stalls_first_fallocate.md) a first `fallocate` by 30 s. At a disk latency of 1.4 s, `upgrade node` gives up.
 - SQLite once reported `file is not a database` on a resumed, evicted node with the former `writeback`. Not traced.
 - A fatal signal does not end the wait for a kernel lock behind another call. While the request memory is full, a killed process whose request
   is unread waits too, and the 30 s of a request start only when it is read. That limit yields for a blocked invalidation, a killed caller, and a stall
   of 20 s; the daemon can then hold as much as the callers' own buffers ([scheduling](request-scheduling.md)).
 - The mount ends after 30 crashes of its daemon in a row, and after [some crashes](bugs/crash_at_commit_ends_mount.md) at the commit of a live upgrade under a supervisor of 1.2.1.
 - With 35% of the CPUs taken by the host, the main job of 1.2.1 fell behind, and scratch files finished up to 32 s late ([cost](cost-1.2.1.md)).
-- A node that lags behind the view drops lock messages above 256 MiB, which would hang their calls. Whether it can get there is unknown.
 - Not traced: a [stall of the whole cluster](capacity-1.2.md) on 1.1.1 without a fault, and [two nodes fenced](large-volumes.md#the-unclean-stop) in a clean stop.
 
 ### Names and permissions
@@ -140,7 +138,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A thread that is preempted between finding a dentry and sending its LOOKUP, for the whole local move of that directory, still detaches
   the mounts below it. A directory that is renamed to a path that a local mount covers, or whose move a crash of the daemon interrupts, keeps its old path
   until its new name is looked up ([renames](remote-renames.md#what-remains)).
-- A lookup of the old name also detaches them, and breaks `getcwd`, once a local call has held either parent for [25 s, or 1 s](bugs/locked_parent_detaches_mount.md) beside a local change of directories,
+- `getcwd` is old, and a lookup of the old name [gives `EINTR`](bugs/overdue_move_detaches_mount.md) if mounts are below it, once a local call has held either parent for [25 s, or 1 s](bugs/locked_parent_detaches_mount.md) beside a local change of directories,
   or after 1 s of [repeated moves](bugs/directory_moves_stall_node.md). Without root, a move needs a searchable path.
 - If a daemon without root cannot open the parent, the [reuse of a remotely removed name](bugs/reused_name_breaks_getcwd.md) has those effects too.
 - A path through a directory that another node has just moved [gives `ESTALE`](bugs/moved_directory_open_estale.md) if, at both attempts, a local `rename` holds its locks and has not sent its request.
@@ -156,7 +154,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - Without a lease, an append can also give `EIO` behind a `copy_file_range` that extends nothing. The daemon treats the size as unstable during every copy, but the kernel only during an extending one (from the source).
 - Without root, `sendfile` can [stall](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
 - The signal for lost stores also [kills a process](bugs/lease_loss_kills_reader.md) that is unmapping a read-only mapping of an `O_RDWR` descriptor.
-- A node whose daemon does not run inflates no size. Without a lease, a `SEEK_END` lock uses the last size seen.
+- The supervisor of a stopped daemon inflates no size of a file with a writable descriptor. Without a lease, a `SEEK_END` lock uses the last size seen.
 - Descriptors that 1.1.1 opened do not count for `ETXTBSY`, and after a return to that release and an upgrade through 1.2.0, a close can [cancel another's count](handover-audit.md).
   `EDEADLK` [misses 32-bit callers](bugs/i386_mapped_read_lost.md).
 - A persistent file that is created with `O_RDWR` among scratch files shows in the times of its shared directory on other
@@ -172,15 +170,15 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   fail too. A volume that 1.1.1 has filled has only that release's smaller reserve ([preallocation](preallocation.md#a-low-reserve)).
 - If the volume first fills while a fenced node can send no claim, its scratch files [give `EIO`](bugs/full_volume_scratch_unreadable.md) until space is freed. `ENOSPC` in a downconversion can force a rejoin.
 - On a volume of an earlier release, files can already have the reserved records, so without a free inode, `unlink` can [give `ENOSPC`](bugs/full_volume_unlink_enospc.md).
-- Under a [snapshot](snapshot-retention.md) on a full volume, a store to a page that was written back during its creation relies on the reserve. `FALLOC_FL_ZERO_RANGE` leaves retained ranges as holes, and succeeds, if other calls take the space
-  meanwhile. Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
+- Under a [snapshot](snapshot-retention.md) on a full volume, a store to a page that was written back during its creation relies on the reserve.
+  Without a free inode or a reserve of records, a pending name or a scratch file's directory time cannot be stored until a snapshot is destroyed; that case has no test.
 - The index of the dead lists has no copy. Its loss, or that of a list's block, leaks the retained space and makes `snapshot diff` compare all files; an offline repair frees that space. One node at a time frees that space, at about 5,000 files/s.
 - On a nearly full volume with snapshots and overlapping faults, a call can wait for 31 to 38 s before its `ENOSPC`, which breaks P5: 2 of the first 1,356 seeds of
   `SnapshotSimulationTest`, such as 932. [One cause](bugs/removal_under_snapshot_stalls_node.md) of such waits is fixed, and those seeds have not run again.
 - Also without snapshots, an append to a full volume can wait over 30 s for its `ENOSPC` across two successive failures. A new volume that has grown from 256 MiB can give `ENOSPC` to `unlink`.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
 - [Quotas](quotas.md): `quota check --repair` cannot correct an account that keeps changing.
-  A directory that moves twice during an assignment whose node then fails can keep files in the wrong project. After damage to the quota table or a slot table, the counters are wrong until a repair, and `status` does not say so.
+  After damage to the quota table or a slot table, the counters are wrong until a repair. A hard-linked file [stays unlimited](bugs/deleted_quota_exempts_linked_file.md) if its quota is deleted after its other tree has got one.
 
 ### Reports whose scripts are lost
 
@@ -188,7 +186,7 @@ Tester models reported these on a development version whose commits are lost. Th
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A slow uninspectable read into a shared mapping is lost.
 - Wrong answers: `sendfile` gives zeros after a shrink and an append.
-- Commands: wrong advice to run `rollback --to 1.2`, and a reservation that `disk check` leaves on a copy.
+- Commands: wrong advice to run `rollback --to 1.2`. No current message has it.
 
 ## Missed targets
 
@@ -235,7 +233,7 @@ Tester models reported these on a development version whose commits are lost. Th
 - Until its recovery, a lost node blocks the writers of all 32 records of a range that it has read, also a create that reuses one. A
   persistent change or a listing of a directory that it used waits too, with the calls behind it on that node. After the loss of two nodes at once,
   or of the adopter of a slot, all scratch files wait for the recovery ([name locks](name-locks.md)).
-- Without a free inode, a pending name [of 1.2.0, or one that needs two splits](bugs/full_volume_listing_hangs.md), makes listings of its directory
+- Without a free inode, a pending name [of 1.2.0, or one that exhausts the reserve](bugs/full_volume_listing_hangs.md), makes listings of its directory
   wait until one is freed, and the unmount or upgrade of the creator fails.
 - A change by another node expires all cached names of files in its directory, not one.
   Directories move at about 85/s in the whole cluster ([readers](readers-beside-writers.md)).
@@ -273,10 +271,8 @@ These were misses or losses then, and have not been measured again. Each link ha
 
 ## Not built
 
-- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` does not name the snapshots that lose a directory with its inode, which fails
-  3 of 720 further runs of the repair and diff tests. Its general message about that also appears for a new `lost+found`.
+- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` names only the snapshots that may have lost a directory with its inode.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
-- **A freeze of the reclaim of orphans.**
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
 - **Soft quotas.** `top` does not attribute the write-back of a mapping to a user or process.
