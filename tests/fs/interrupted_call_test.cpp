@@ -334,7 +334,7 @@ class InterruptedForwardingTest : public InterruptedCallTest {
   void interrupt_appends(bool is_server_failing, Duration absence_duration) {
     require_value(get_node(2).open_file("/file"));
     ASSERT_OK(get_observer().truncate_file(file_, 0));
-    for (size_t step = 1; step < 60; step += 3) {
+    for (size_t step = 1; step < 60; ++step) {
       const size_t victim = (find_server() + (is_server_failing ? 0 : 1)) % 3;
       is_appending_ = true;
       std::deque<PendingCall<void>> calls;

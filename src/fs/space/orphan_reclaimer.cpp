@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "fs/background_change.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -33,14 +34,6 @@ WrappingTime to_wrapping_time(WallTime time) {
 
 bool is_transient_failure(const Result<>& result) {
   return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
-}
-
-// An orphan must not keep its open lock during a freeze, so it starts again afterward.
-Result<BackgroundGate::Permit> begin_background_change(Volume& volume) {
-  if (BackgroundGate::Permit permit = volume.background_gate.try_acquire_permit()) {
-    return permit;
-  }
-  return make_error(EAGAIN, "the volume is frozen");
 }
 
 // The grant proves that no member references the inode, and none can while the guard exists.
