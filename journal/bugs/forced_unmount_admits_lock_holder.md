@@ -12,6 +12,9 @@ The lock covers one byte that depends on the mountpoint. With a `flock` of the w
 A daemon that is stopped or hangs keeps that lock. So a marker also names its node, and counts as soon as the view of the new mount lacks that member.
 Not covered: such a daemon whose mount is still attached at another path, or that has rejoined since the new mount began.
 
+A tester (a model) found that a marker kept its evicted member for a later, intact lock, whose holder was then denied (`intact_lock_denied_on_new_mount.py`). It is now renamed when the last lost description
+of its file is released. Until then, the new holder is still denied on a new mount.
+
 **Cost:** By count: one `fcntl` per request while an earlier mount at the same path that had locks still runs.
 
 **Test:** `regressions/locks/forced_unmount_admits_lock_holder.py` and `stopped_daemon_admits_lock_holder.py`.

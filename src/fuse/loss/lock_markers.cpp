@@ -68,6 +68,13 @@ void LockMarkers::set_marker(InodeId file, bool is_locked) {
   }
 }
 
+void LockMarkers::renew_marker(InodeId file) {
+  if (const auto marker = marker_paths_.find(file); is_enabled() && marker != marker_paths_.end()) {
+    const std::filesystem::path old_path = std::exchange(marker->second, get_marker_path(file));
+    ::rename(old_path.c_str(), marker->second.c_str());
+  }
+}
+
 // Release 1.3.0 has no markers, and does not lock the directory.
 void LockMarkers::record_handover() {
   if (is_enabled() && !has_other_daemon(directory_, mountpoint_checksum_)) {

@@ -37,6 +37,8 @@ class LockMarkers {
 
   [[nodiscard]] bool is_enabled() const { return directory_.is_valid(); }
   void set_marker(InodeId file, bool is_locked);
+  // Makes the marker of `file`, if there is one, name the current member.
+  void renew_marker(InodeId file);
   // Keeps the markers for the next mount, and stores no further ones.
   void record_unmount() { directory_ = {}; }
   // Call after the commit of a live upgrade. Removes the markers unless the successor keeps them.

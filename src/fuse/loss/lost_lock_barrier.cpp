@@ -132,6 +132,10 @@ void LostLockBarrier::record_release(KernelInodeId inode, uint64_t file_handle) 
   if (descriptions_.erase({inode, file_handle}) > 0) {
     table_.get_record().erase_entry(EntryKind::kLostLock, inode, file_handle);
     update_marker(inode);
+    if (const auto other = descriptions_.lower_bound({inode, 0});
+        other == descriptions_.end() || other->first != inode) {
+      markers_.renew_marker(table_.get_inode(inode).id);
+    }
   }
 }
 

@@ -53,6 +53,8 @@ class LostLockBarrier {
   // Fails with EIO if `request` lets a denied process change the volume.
   Task<Result<>> check_request(const Request& request);
 
+  // Call before save_state() too, since a successor can lack the unread events.
+  void apply_process_events();
   void save_state(SnapshotWriter& writer) const;
   Result<> restore_state(SnapshotReader& reader);
   // These write and read the RecoveryRecord of the table.
@@ -85,7 +87,6 @@ class LostLockBarrier {
   Result<> subscribe_to_forks();
   Task<> monitor_forks();
   Task<> monitor_exits();
-  void apply_process_events();
   void apply_fork(pid_t child_id, pid_t parent_id);
   // For the processes that `has_missed_fork` selects.
   void record_unknown_origins(const std::function<bool(pid_t)>& has_missed_fork);

@@ -65,6 +65,7 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
   page_watcher_.set_suspended(true);
   mapped_reads_.export_files(shared_state_.inodes_with_pages);
   file_locks_.suspend();
+  lost_locks_.apply_process_events();
   co_return {};
 }
 
