@@ -118,7 +118,8 @@ Task<Result<>> scan_group(RepairContext& context, GroupIndex group) {
 
 Task<Result<>> inspect_inode(RepairContext& context, RecordNumber number, InodeRecord inode) {
   add_charge(context.quota_usage, get_quota_charge(number, inode.fields));
-  if (is_skipped_by_conversion(inode.fields, context.superblock)) {
+  // mkfs writes the root in the layout of format 1, and no quota counts it.
+  if (number != kRootInode.number && is_skipped_by_conversion(inode.fields, context.superblock)) {
     context.add_correction(number, "converted it to disk format 2");
   }
   if (inode.fields.has_extents_past_end || inode.fields.has_unfinished_hole()) {
