@@ -25,3 +25,5 @@ A join, an unmount, a recovery and the listing of new damage still write, so the
 and for up to 1 s for a scrub. The repair of a directory restarts after a freeze. A scratch file pays for the test of one flag.
 
 **Test:** `regressions/backup/background_work_changes_frozen_volume.py`, and `freeze_ignores_running_scrub.py` by a tester, a model. The conversion, the truncation and the assignment have no test in a freeze.
+
+**Expected failure:** `known_issues/stalls/freeze_delays_reclaim.py` shows that a freeze delays the reclaim beyond the 60 s of P3.

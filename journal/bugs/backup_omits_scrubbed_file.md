@@ -13,3 +13,5 @@ and a directory needs its whole tree listed. The change time cannot mark it, sin
 **Cost:** None.
 
 **Test:** `known_issues/repair/backup_omits_scrubbed_file.py`, an expected failure, which omits the repetition.
+
+**A temporary read error:** `known_issues/repair/backup_omits_file_after_read_error.py` shows the same omission after a medium error that ends by itself.

@@ -15,3 +15,5 @@ A copy still waits for a page that a held fault has locked, and if its caller is
 **Cost:** A backup can fail because of a `sendfile` and a store that meet during its freeze.
 
 **Test:** `regressions/backup/freeze_blocks_sendfile.py`.
+
+**Expected failure:** `known_issues/stalls/freeze_blocks_load.py` shows the held load.

@@ -13,3 +13,5 @@ release has filled can still take nodes from the reserve. While it is low, a wri
 **Cost.** Such a leaf splits one extent earlier.
 
 **Test.** `tests/scenarios/regressions/space/full_volume_overwrite_enospc.py`.
+
+**Expected failure:** `known_issues/records/format_1_appends_drain_reserve.py` has leaves of 1.2.0 on disk format 1.

@@ -14,3 +14,5 @@ its file.
 **Cost:** A job that overwrites a marked file without `O_TRUNC` fails at `close`.
 
 **Test:** `tests/scenarios/regressions/recovery/header_patch_ends_loss_mark.py`.
+
+**Expected failure:** `known_issues/data/overwrite_of_lost_file_fails_close.py` shows that cost.

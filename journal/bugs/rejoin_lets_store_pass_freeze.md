@@ -15,3 +15,5 @@ The store itself still passes. An error for the READ can end the job with `SIGBU
 **Cost:** A backup fails in this case even if it has copied the disk in one instant.
 
 **Test:** `regressions/backup/rejoin_lets_store_pass_freeze.py`.
+
+**Expected failure:** `known_issues/data/store_changes_frozen_volume.py`.

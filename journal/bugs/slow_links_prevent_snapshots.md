@@ -14,3 +14,6 @@ A longer fixed hold was rejected: each member that stops answering would stall a
 **Cost:** None on fast links. On slow ones, changes wait for three round trips, and after a failure for up to 10.5 s.
 
 **Test:** `regressions/backup/slow_links_prevent_snapshots.py`, and `SnapshotCreationTest.RenewsTheHoldsOnSlowLinks` and `.RetriesAfterAGapBetweenRenewals`.
+
+**Further tests:** `regressions/backup/very_slow_links_prevent_snapshots.py` has round trips of 400 ms. One run with 800 ms passed too.
+`known_issues/upgrade/old_member_prevents_snapshots_on_slow_links.py` is the expected failure beside 1.3.0.

@@ -21,3 +21,5 @@ every 3 s, and keeps up to twice the pages (from the code).
 
 **Test:** `regressions/mapping/slow_read_into_mapping_lost.py` and `write_back_releases_pinned_pages.py`, and
 `slow_ring_read_into_mapping_lost.py` and `daemon_crash_loses_mapped_read.py`.
+
+**Expected failures:** `known_issues/data/uninspectable_slow_read_is_lost.py`, `slow_read_of_closed_source_is_lost.py` and `crash_fails_slow_mapped_read.py`.

@@ -11,3 +11,6 @@
 **Cost:** A node with calls of seconds pauses for up to 10 s per attempt.
 
 **Test:** `tests/scenarios/regressions/upgrade/upgrade_gives_up_on_slow_calls.py`.
+
+**Still open:** the suspension of the disk commands keeps its limit of 1.2 s, so a node with one writer cannot be upgraded at a disk latency of 1.4 s. The expected
+failure is `known_issues/upgrade/slow_disk_prevents_live_upgrade.py`.

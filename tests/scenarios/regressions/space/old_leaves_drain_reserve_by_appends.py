@@ -24,7 +24,7 @@ def create_file_with_full_root(path: str) -> None:
         assert libc.fallocate(file.fileno(), KEEP_SIZE, offset, length) == 0
 
 
-def run_test() -> int:
+def run_test(converts_volume: bool) -> int:
     options = ["--binary", os.environ["ROLLFS_1_2_0_BINARY"], "--disk-latency", "0us"]
     with Cluster(1, "128M", options) as cluster:
         paths = [cluster.get_path(0, str(index)) for index in range(FILE_COUNT)]
@@ -33,7 +33,7 @@ def run_test() -> int:
         write_file(cluster.get_path(0, "plain"), b"a" * MIB)
         cluster.control_node(0, "stop")
         cluster.control_node(0, "start", "--binary", BINARY)
-        if "--control" not in sys.argv:
+        if converts_volume:
             run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
             while cluster.wait_until_healthy()[0]["conversion_percent"] is not None:
                 time.sleep(0.2)
@@ -54,4 +54,4 @@ def run_test() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(run_test)
+    exit_with_verdict(lambda: run_test(converts_volume="--control" not in sys.argv))
