@@ -44,6 +44,10 @@ class BackgroundGate {
     state_changed_.notify_all();
   }
 
+  // Wakes when the gate opens, when a permit ends, and on notify_change().
+  Suspension wait_for_change() { return state_changed_.wait(); }
+  void notify_change() { state_changed_.notify_all(); }
+
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:

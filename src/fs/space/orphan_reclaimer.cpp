@@ -247,6 +247,18 @@ Task<> OrphanReclaimer::repeat_reference_drops() {
   }
 }
 
+// A freeze is not complete while a call of any node awaits the orphans.
+bool OrphanReclaimer::is_suspended() const {
+  return volume_.background_gate.is_closed() && awaiting_call_count_ == 0;
+}
+
+Result<BackgroundGate::Permit> OrphanReclaimer::begin_change() {
+  if (awaiting_call_count_ > 0) {
+    return volume_.background_gate.try_acquire_permit();
+  }
+  return begin_background_change(volume_);
+}
+
 Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePosition position,
                                              Backlog& backlog) {
   const InodeId id = pending.id;
@@ -254,10 +266,11 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   pending_orphans_.push_back(orphan);
   Result<> result = co_await reclaim(orphan, position, backlog);
   while (is_transient_failure(result)) {
-    if (volume_.background_gate.is_closed()) {
-      std::ignore = co_await volume_.background_gate.acquire_permit();
-    } else {
+    if (!is_suspended()) {
       co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    }
+    while (is_suspended()) {
+      co_await volume_.background_gate.wait_for_change();
     }
     result = co_await reclaim(orphan, position, backlog);
   }
@@ -324,7 +337,9 @@ std::optional<GraceKind> OrphanReclaimer::choose_grace_kind(const PendingOrphan&
 Task<Result<OrphanReclaimer::DeferralMark>> OrphanReclaimer::mark_deferral(InodeId id,
                                                                            GraceKind kind) {
   const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
-  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
+  const BackgroundGate::Permit change = CO_TRY(begin_change());
+  ++change_count_;
+  const ScopeExit end_change([this] { --change_count_; });
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   if (fields.is_being_freed || fields.link_count != 0) {
@@ -365,7 +380,9 @@ Task<Result<>> OrphanReclaimer::reclaim(ListedOrphan& orphan, TablePosition posi
     }
   });
   const Semaphore::Permit permit = co_await acquire_permit(backlog);
-  const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
+  const BackgroundGate::Permit change = CO_TRY(begin_change());
+  ++change_count_;
+  const ScopeExit end_change([this] { --change_count_; });
   co_return co_await free_inode(orphan.id, position);
 }
 
@@ -429,6 +446,22 @@ std::vector<PendingOrphan> OrphanReclaimer::list_orphans(size_t max_count) const
 }
 
 Task<> OrphanReclaimer::finish_unused_orphans(std::function<bool(const InodeFields&)> filter) {
+  {
+    ++awaiting_call_count_;
+    const ScopeExit end_wait([this] { --awaiting_call_count_; });
+    volume_.background_gate.notify_change();
+    co_await wait_for_unused_orphans(std::move(filter));
+  }
+  // This node may have flushed for a freeze already.
+  while (is_suspended() && change_count_ > 0) {
+    co_await sleep_for(volume_.get_loop(), kPollInterval);
+  }
+  if (volume_.background_gate.is_closed()) {
+    std::ignore = co_await volume_.log.checkpoint();
+  }
+}
+
+Task<> OrphanReclaimer::wait_for_unused_orphans(std::function<bool(const InodeFields&)> filter) {
   EventLoop& loop = volume_.get_loop();
   GracePeriod& grace_period = space_.get_grace_period();
   const TimePoint start_time = loop.get_time();

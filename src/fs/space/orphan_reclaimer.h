@@ -43,7 +43,8 @@ class OrphanReclaimer {
   Task<> stop(Duration timeout);
 
   // Returns when those of the present orphans are freed that match `filter` and that no process is
-  // known to hold, or after 2 s. Ends a revocable grace period for them.
+  // known to hold, or after 2 s. Ends a revocable grace period for them. Orphans are
+  // freed meanwhile despite a closed BackgroundGate.
   Task<> finish_unused_orphans(std::function<bool(const InodeFields&)> filter);
 
   [[nodiscard]] uint64_t get_orphan_count() const { return orphan_count_; }
@@ -93,6 +94,10 @@ class OrphanReclaimer {
   bool try_free_at_once(const PrivateOrphan& orphan);
   void spawn_reclaim(const PrivateOrphan& orphan);
   Task<> wait_for_backlog();
+  Task<> wait_for_unused_orphans(std::function<bool(const InodeFields&)> filter);
+  [[nodiscard]] bool is_suspended() const;
+  // Fails with EAGAIN if is_suspended(). The permit is null if the gate is closed.
+  Result<BackgroundGate::Permit> begin_change();
   void start_temporary_file(InodeId id, TablePosition position);
   Task<> reclaim_unless_linked(InodeId id, TablePosition position);
   void start_reclaim(InodeId id, TablePosition position, Backlog& backlog);
@@ -120,6 +125,8 @@ class OrphanReclaimer {
   uint64_t orphan_count_ = 0;
   size_t deferred_count_ = 0;                // The orphans that wait for the end of a grace period.
   size_t claimed_count_ = 0;                 // Those that wait for the end of a claim.
+  size_t change_count_ = 0;                  // Those that have passed begin_change().
+  size_t awaiting_call_count_ = 0;           // Of finish_unused_orphans().
   std::optional<TimePoint> grace_deadline_;  // Set by the first drain_orphans().
   TimePoint next_long_wait_time_;            // Of finish_unused_orphans().
   Backlog own_backlog_;
