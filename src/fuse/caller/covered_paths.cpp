@@ -94,10 +94,13 @@ bool CoveredPaths::may_contain(std::string_view path) const {
   });
 }
 
-bool CoveredPaths::has_component(std::string_view name) const {
-  const std::string component = fmt::format("/{}/", escape_path(name));
+bool CoveredPaths::may_contain_below(std::string_view path) const {
+  const std::string prefix = escape_path(path) + '/';
+  const std::string component = prefix.substr(prefix.rfind('/', prefix.size() - 2));
   return std::ranges::any_of(paths_, [&](const std::string& covered) {
-    return (covered + '/').find(component) != std::string::npos;
+    return prefix.starts_with(kUnknownPrefix) || covered.starts_with(kUnknownPrefix)
+               ? (covered + '/').find(component) != std::string::npos
+               : (covered + '/').starts_with(prefix);
   });
 }
 

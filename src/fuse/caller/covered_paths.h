@@ -17,8 +17,8 @@ class CoveredPaths {
   // False if `path` is no mountpoint. It starts at the root of the filesystem, or with "..." if
   // only its last component is known.
   [[nodiscard]] bool may_contain(std::string_view path) const;
-  // False if no mountpoint is at or below an entry with `name`.
-  [[nodiscard]] bool has_component(std::string_view name) const;
+  // False if no mountpoint is at or below such a `path`.
+  [[nodiscard]] bool may_contain_below(std::string_view path) const;
 
  private:
   std::set<std::string> paths_;  // Likewise, with the escape sequences of the mount table.

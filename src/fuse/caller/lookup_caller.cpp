@@ -75,6 +75,17 @@ bool is_copying_up(uint32_t thread_id) {
   return read_thread_file(thread_id, "stack").find(" ovl_copy_up") != std::string::npos;
 }
 
+bool is_internal_overlay_open(uint32_t thread_id) {
+  std::ignore = read_blocked_system_call(thread_id);
+  const std::string stack = read_thread_file(thread_id, "stack");
+  const auto has_frame = [&](std::string_view part) {
+    return stack.find(part) != std::string::npos;
+  };
+  // The compiler can add a suffix to a symbol.
+  return has_frame(" ovl_copy_up") ||
+         (has_frame(" ovl_open_realfile") && !has_frame(" ovl_open+") && !has_frame(" ovl_open."));
+}
+
 bool is_linking_by_name(uint32_t thread_id, const std::string& source_name) {
   const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
 #ifdef SYS_link

@@ -26,5 +26,8 @@ bool is_opening_by_handle(uint32_t thread_id);
 bool is_linking_by_name(uint32_t thread_id, const std::string& source_name);
 // Likewise. True if overlayfs is known to be copying a file to its upper directory in the thread.
 bool is_copying_up(uint32_t thread_id);
+// Likewise. True if overlayfs is known to open a file for its own use in the thread: for a copy-up,
+// or for a descriptor that is older than the copy-up.
+bool is_internal_overlay_open(uint32_t thread_id);
 
 }  // namespace rollfs

@@ -1,12 +1,12 @@
 #include "fuse/names/directory_mover.h"
 
+#include <map>
 #include <set>
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "format/directory.h"
 #include "fuse/names/inode_paths.h"
-#include "runtime/continuation.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {
@@ -160,16 +160,20 @@ Task<bool> DirectoryMover::wait_for_lock_holders(const PendingRequest& request, 
 Task<bool> DirectoryMover::may_be_mountpoint(NameView name) {
   const std::string path = build_dentry_path(name);
   const CoveredPaths covered = co_await read_covered_paths();
-  co_return covered.may_contain(path == build_dentry_path(name) ? path
-                                                                : fmt::format(".../{}", name.text));
+  co_return covered.may_contain(confirm_dentry_path(name, path));
 }
 
 // The dentry can move between the revalidation that holds it and the read of the mount tables.
 Task<bool> DirectoryMover::may_detach_mounts(const Request& request, NameView name,
                                              std::optional<InodeId> actual_inode) {
+  const InodeTable& table = dependencies_.table;
+  if (request.worker_job || running_moves_.empty() ||
+      (actual_inode && table.get_inode(table.find_name(name)).id == *actual_inode)) {
+    return false;
+  }
   std::set<Name> names;
   for (const Move* move : running_moves_) {
-    if (!request.worker_job && actual_inode != move->pin->directory &&
+    if (move->pin->is_lifted && actual_inode != move->pin->directory &&
         std::count(move->names.begin(), move->names.end(), name) > 0) {
       names.insert(move->names.begin(), move->names.end());
     }
@@ -177,10 +181,22 @@ Task<bool> DirectoryMover::may_detach_mounts(const Request& request, NameView na
   if (names.empty()) {
     return false;
   }
-  return then(read_covered_paths(), [names](const CoveredPaths& covered) -> Task<bool> {
-    return std::ranges::any_of(
-        names, [&](const Name& other) { return covered.has_component(other.text); });
+  return may_have_mounts_below(std::move(names));
+}
+
+Task<bool> DirectoryMover::may_have_mounts_below(std::set<Name> names) {
+  std::map<Name, std::string> paths;
+  for (const Name& name : names) {
+    paths[name] = build_dentry_path(name);
+  }
+  const CoveredPaths covered = co_await read_covered_paths();
+  co_return std::ranges::any_of(paths, [&](const auto& entry) {
+    return covered.may_contain_below(confirm_dentry_path(entry.first, entry.second));
   });
+}
+
+std::string DirectoryMover::confirm_dentry_path(NameView name, const std::string& path) const {
+  return path == build_dentry_path(name) ? path : fmt::format(".../{}", name.text);
 }
 
 std::string DirectoryMover::build_dentry_path(NameView name) const {

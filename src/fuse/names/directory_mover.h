@@ -50,8 +50,8 @@ class DirectoryMover {
   // False if no mount covers the dentry of `name`.
   Task<bool> may_be_mountpoint(NameView name);
   // Call when a LOOKUP has found `actual_inode`, or nothing. True if that reply could make the
-  // kernel invalidate the dentry of a directory that is being moved, and detach the mounts below
-  // it.
+  // kernel invalidate the dentry of a directory whose move has outlasted its pin, and detach the
+  // mounts below it.
   Task<bool> may_detach_mounts(const Request& request, NameView name,
                                std::optional<InodeId> actual_inode);
   // True if a local call that holds the kernel's lock on a directory may wait for a name lock.
@@ -76,6 +76,9 @@ class DirectoryMover {
   [[nodiscard]] bool has_outdated_name(InodeId id) const;
   // As build_inode_path(), but only the last component while an ancestor may have another name.
   [[nodiscard]] std::string build_dentry_path(NameView name) const;
+  // Returns `path`, an earlier result of that, or only the last component if it has changed.
+  [[nodiscard]] std::string confirm_dentry_path(NameView name, const std::string& path) const;
+  Task<bool> may_have_mounts_below(std::set<Name> names);
   [[nodiscard]] Task<CoveredPaths> read_covered_paths() const;
   void set_outdated_name(InodeId id, bool is_outdated) const;
   Task<Result<DirectoryLocation>> locate_directory(InodeId id);

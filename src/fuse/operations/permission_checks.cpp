@@ -91,10 +91,11 @@ Task<Result<>> Operations::check_open(const Request& request) {
   }
   // The last reply can be outdated: that of a truncation waits for other nodes without a lock.
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
-  // The file can have become part of a lower layer.
+  // An open descriptor keeps its access, and the file can have become part of a lower layer.
   if (const uint32_t mask = get_open_access_mask(request.get_argument<fuse_open_in>().flags);
       has_aliases && !request.worker_job && !check_alias_access(request.header, rules, mask) &&
-      !co_await call_on_worker(workers_, std::bind_front(is_copying_up, request.header.pid))) {
+      !co_await call_on_worker(workers_,
+                               std::bind_front(is_internal_overlay_open, request.header.pid))) {
     co_return make_error(EACCES);
   }
   co_return check_access(request, had_stored_permissions, rules);
