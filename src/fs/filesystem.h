@@ -548,7 +548,7 @@ class Filesystem {
                                           std::optional<Timestamp> /*failure_time*/) {
     co_return {};
   }
-  // While such a loss lasts, turns it into one of deferred data from offset 0. Needs format 2.
+  // While such a loss lasts, turns it into one of deferred data from offset 0.
   virtual Task<Result<>> block_reads_after_loss(InodeId /*id*/) { co_return {}; }
   virtual Task<Result<>> acknowledge_data_loss(InodeId /*id*/) { co_return {}; }
   virtual Task<Result<LostFileState>> inspect_lost_file(InodeId /*id*/) {

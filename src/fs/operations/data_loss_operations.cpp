@@ -56,12 +56,15 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
     }
     co_return {};
   }
-  // Format 1 has no write intent, so only the times show a rewrite.
-  if (fields.link_count > 0 &&
-      std::min(fields.modification_time, fields.change_time) <= *failure_time) {
+  // Format 1 stores a write intent as kUnreported, but not for every file. So only the times show
+  // that a later state belongs to this loss. A rewrite can restore an old modification time.
+  const bool has_ended =
+      fields.data_loss == DataLoss::kTruncated || fields.data_loss == DataLoss::kReported;
+  const Timestamp rewrite_time =
+      has_ended ? fields.change_time : std::min(fields.modification_time, fields.change_time);
+  if (fields.link_count > 0 && rewrite_time <= *failure_time) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
-  } else if (fields.data_loss == DataLoss::kTruncated ||
-             fields.data_loss == DataLoss::kReported) {  // Those refer to an earlier loss.
+  } else if (has_ended) {  // The state can refer to an earlier loss.
     CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
   }
   co_return {};

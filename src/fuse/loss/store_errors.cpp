@@ -156,18 +156,40 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   return result;
 }
 
-Result<> StoreErrors::check_request(const Request& request) const {
+Task<Result<>> StoreErrors::check_request(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   const uint32_t opcode = request.header.opcode;
   if (opcode != FUSE_READ && opcode != FUSE_COPY_FILE_RANGE) {
-    return {};
+    return Result<>();
   }
   const uint64_t file_handle = opcode == FUSE_READ
                                    ? request.get_argument<fuse_read_in>().fh
                                    : request.get_argument<fuse_copy_file_range_in>().fh_in;
-  return request.is_page_read() || (has_lost_mapped_stores(inode) && has_unnotified_writer(inode))
-             ? check_descriptor(inode, file_handle)
-             : Result<>();
+  const Result<> result = check_descriptor(inode, file_handle);
+  if (result || request.is_page_read()) {
+    return result;
+  }
+  return check_read(inode, file_handle);
+}
+
+Task<Result<>> StoreErrors::check_read(KernelInodeId inode, uint64_t file_handle) {
+  const auto has_no_writer = [&] {
+    return has_lost_mapped_stores(inode) && table_.get_inode(inode).read_write_count == 0;
+  };
+  if (has_no_writer()) {
+    const InodeId id = table_.get_inode(inode).id;
+    CO_TRY(co_await clear_obsolete_loss(id));
+    if (has_no_writer() && check_publication(id)) {
+      clear_lost_mappings(inode);
+    }
+  }
+  co_return has_lost_mapped_stores(inode) ? check_descriptor(inode, file_handle) : Result<>();
+}
+
+void StoreErrors::clear_lost_mappings(KernelInodeId inode) {
+  inodes_with_lost_mappings_.erase(inode);
+  writers_[inode] = {};
+  table_.get_record().set_entry(EntryKind::kLostStores, inode, 0, 0);
 }
 
 Result<> StoreErrors::check_descriptor(KernelInodeId inode, uint64_t file_handle) const {

@@ -97,7 +97,7 @@ class StoreErrors {
   [[nodiscard]] bool has_lost_data(KernelInodeId inode) const {
     return inodes_with_lost_stores_.contains(inode);
   }
-  // False if only writes are lost.
+  // False if only writes are lost, and after clear_lost_mappings().
   [[nodiscard]] bool has_lost_mapped_stores(KernelInodeId inode) const {
     return inodes_with_lost_mappings_.contains(inode);
   }
@@ -112,7 +112,7 @@ class StoreErrors {
   [[nodiscard]] Result<> check_descriptor(KernelInodeId inode, uint64_t file_handle) const;
   // Applies check_descriptor() to a page READ, whose failure raises SIGBUS, and to any other read
   // of a process that can have made the lost stores.
-  [[nodiscard]] Result<> check_request(const Request& request) const;
+  Task<Result<>> check_request(const Request& request);
   // For RENAME and LINK. Fails if the file has lost data, and no FSYNC has reported that.
   [[nodiscard]] Result<> check_publication(InodeId id) const;
   // Returns the files that fail check_publication(), and that the kernel knows below `directory`.
@@ -164,6 +164,9 @@ class StoreErrors {
   [[nodiscard]] bool has_unnotified_writer(KernelInodeId inode) const {
     return !writers_.contains(inode) || writers_.at(inode).unnotified_count > 0;
   }
+  // Call it when each writer has got the error, or when the loss has ended and no writer is left.
+  void clear_lost_mappings(KernelInodeId inode);
+  Task<Result<>> check_read(KernelInodeId inode, uint64_t file_handle);
   // Gives `tag` a value, unless it has one. `key` is that of its EntryKind::kMountTag.
   void initialize_tag(uint32_t& tag, uint64_t key);
   // `inode` is 0 if the kernel does not know `id`.

@@ -93,9 +93,10 @@ void StoreErrors::record_writer_release(KernelInodeId inode) {
     if (!is_notified) {
       record_unnoticed_loss(table_.get_inode(inode).id);
     }
-  } else if (is_notified && writers->second.unnotified_count > 0 &&
-             decode_file_handle(release.file_handle).serial_number < writers->second.handle_limit) {
-    --writers->second.unnotified_count;
+  } else if (is_notified &&
+             decode_file_handle(release.file_handle).serial_number < writers->second.handle_limit &&
+             --writers->second.unnotified_count == 0) {
+    clear_lost_mappings(inode);
   }
 }
 

@@ -214,7 +214,7 @@ Task<Result<>> WritablePages::prepare_execution(const Request& request, Access& 
     CO_TRY(co_await (request.worker_job ? flush_file(inode) : commit_stores(inode)));
   }
   co_await services_.writer.wait_for_inode(inode);
-  co_return services_.errors.check_request(request);
+  co_return co_await services_.errors.check_request(request);
 }
 
 // A flush can wait for a truncation, and so can the thread of a ReplyPin if there are stores. The
