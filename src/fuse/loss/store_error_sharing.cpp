@@ -78,7 +78,7 @@ void StoreErrors::start_sharing(InodeId id, std::optional<Timestamp> failure_tim
 Task<> StoreErrors::share_losses() {
   std::vector<Task<Result<>>> calls;
   calls.reserve(unshared_losses_.size() + pending_withdrawals_.size());
-  for (const InodeId id : unnoticed_losses_) {
+  for (const auto& [id, overrides_report] : unnoticed_losses_) {
     calls.push_back(block_reads(id));
   }
   for (const auto& [id, time] : unshared_losses_) {

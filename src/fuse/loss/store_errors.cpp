@@ -140,6 +140,11 @@ bool StoreErrors::notify_handle(KernelInodeId inode, uint32_t handle) {
   return losses_.at(inode).notified_handles.insert(handle).second;
 }
 
+bool StoreErrors::has_local_report(KernelInodeId inode) const {
+  const std::set<uint32_t>& handles = losses_.at(inode).notified_handles;
+  return handles.size() > handles.count(kNoHandle);
+}
+
 Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
   Result<> result;
   const uint32_t handle = decode_file_handle(file_handle).serial_number;
@@ -151,6 +156,9 @@ Result<> StoreErrors::take_error(KernelInodeId inode, uint64_t file_handle) {
       loss != unreported_losses_.end()) {
     result = make_error(loss->second.error_code);
     start_call(acknowledge_loss(inode));  // The loss can be newer than the FSYNC.
+    if (losses_.contains(inode)) {
+      notify_handle(inode, handle);
+    }
     clear_unreported_loss(table_.get_inode(inode).id, inode);
   }
   return result;
@@ -165,7 +173,7 @@ Task<Result<>> StoreErrors::check_request(const Request& request) {
   const uint64_t file_handle = opcode == FUSE_READ
                                    ? request.get_argument<fuse_read_in>().fh
                                    : request.get_argument<fuse_copy_file_range_in>().fh_in;
-  const Result<> result = check_descriptor(inode, file_handle);
+  Result<> result = check_descriptor(inode, file_handle);
   if (result || request.is_page_read()) {
     return result;
   }
@@ -270,6 +278,15 @@ void StoreErrors::publish_state() {
   for (const auto& [id, loss] : unreported_losses_) {
     publish_unreported_loss(id);
   }
+  for (const auto& [id, overrides_report] : unnoticed_losses_) {
+    publish_unnoticed_loss(id);
+  }
+}
+
+void StoreErrors::publish_unnoticed_loss(InodeId id) {
+  table_.get_record().set_entry(
+      EntryKind::kUnnoticedLoss, 0, id.number,
+      (uint64_t{id.generation} << 32U) | (unnoticed_losses_.at(id) ? 1 : 0));
 }
 
 void StoreErrors::recover_state() {
@@ -301,6 +318,10 @@ void StoreErrors::recover_state() {
     }
     unreported_losses_[id] = {.error_code = static_cast<int>(entry.value & (kSharedFlag - 1)),
                               .includes_data = (entry.value & kIncludesDataFlag) != 0};
+  }
+  for (const RecordedEntry& entry : record.list_entries(EntryKind::kUnnoticedLoss)) {
+    unnoticed_losses_[{entry.key, static_cast<uint32_t>(entry.value >> 32U)}] =
+        (entry.value & 1U) != 0;
   }
   // The crash can have interrupted the erasure of an inode.
   for (const auto& [inode, loss] : std::map(losses_)) {

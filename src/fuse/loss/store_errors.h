@@ -64,8 +64,9 @@ class StoreErrors {
   // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
   void record_possible_loss(InodeId id);
   // A process that can have stored learns nothing of the recorded loss. So reads of the file fail,
-  // from now or from the rejoin on.
-  void record_unnoticed_loss(InodeId id);
+  // from now or from the rejoin on. With `overrides_report`, also if an FSYNC has reported the
+  // loss.
+  void record_unnoticed_loss(InodeId id, bool overrides_report = false);
   // Precedes the reply to a write-back with lost stores, for which munmap() or an exit can be
   // waiting. Returns when each process that can have stored gets an error or a signal, or else when
   // the readers get an error.
@@ -156,10 +157,13 @@ class StoreErrors {
   struct Release {
     KernelInodeId inode = 0;
     uint64_t file_handle = 0;
-    bool is_noticed = false;  // As in `failed_closes_`.
+    std::optional<bool> is_noticed;  // As in `failed_closes_`.
   };
 
   void count_writers(KernelInodeId inode);
+  // True if an FSYNC on this node has reported the last loss of `inode`.
+  [[nodiscard]] bool has_local_report(KernelInodeId inode) const;
+  void publish_unnoticed_loss(InodeId id);
   // While this is true, the process of any descriptor can have mapped the file through another one.
   [[nodiscard]] bool has_unnotified_writer(KernelInodeId inode) const {
     return !writers_.contains(inode) || writers_.at(inode).unnotified_count > 0;
@@ -203,7 +207,7 @@ class StoreErrors {
   // These two have disjoint subsets of its keys. The first has the argument of start_sharing().
   std::map<InodeId, std::optional<Timestamp>> unshared_losses_;
   std::set<InodeId> shared_losses_;
-  std::set<InodeId> unnoticed_losses_;  // Until their reads fail.
+  std::map<InodeId, bool> unnoticed_losses_;  // Until their reads fail, with `overrides_report`.
   // By inode and file handle. True if the caller of a failed FLUSH has noticed the loss.
   std::map<std::pair<KernelInodeId, uint64_t>, bool> failed_closes_;
   // Without an entry, as after a restart, any of them can be unnotified.

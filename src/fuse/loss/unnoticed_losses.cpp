@@ -37,8 +37,11 @@ Task<bool> has_database(Filesystem& filesystem, InodeId directory, std::string_v
 
 }  // namespace
 
-void StoreErrors::record_unnoticed_loss(InodeId id) {
-  if (unnoticed_losses_.insert(id).second && filesystem_ != nullptr) {
+void StoreErrors::record_unnoticed_loss(InodeId id, bool overrides_report) {
+  const auto [loss, is_new] = unnoticed_losses_.try_emplace(id);
+  loss->second |= overrides_report;
+  publish_unnoticed_loss(id);
+  if (is_new && filesystem_ != nullptr) {
     start_call(block_reads(id));
   }
 }
@@ -78,7 +81,7 @@ void StoreErrors::record_release(KernelInodeId inode, uint64_t file_handle) {
   if (close && !close.mapped()) {
     record_unchecked_close(inode, file_handle);
   }
-  last_release_ = {inode, file_handle, close && close.mapped()};
+  last_release_ = {inode, file_handle, close ? std::optional(close.mapped()) : std::nullopt};
 }
 
 void StoreErrors::record_writer_release(KernelInodeId inode) {
@@ -86,7 +89,11 @@ void StoreErrors::record_writer_release(KernelInodeId inode) {
   if (release.inode != inode || !has_lost_mapped_stores(inode)) {
     return;
   }
-  const bool is_notified = release.is_noticed || check_descriptor(inode, release.file_handle);
+  const bool is_notified =
+      release.is_noticed == true || check_descriptor(inode, release.file_handle);
+  if (!is_notified && release.is_noticed == false && has_local_report(inode)) {
+    record_unnoticed_loss(table_.get_inode(inode).id, /*overrides_report=*/true);
+  }
   const auto writers = writers_.find(inode);
   if (writers == writers_.end()) {
     // A mapping can delay the RELEASE beyond the daemon that has failed the FLUSHes.
@@ -102,7 +109,12 @@ void StoreErrors::record_writer_release(KernelInodeId inode) {
 
 void StoreErrors::record_unchecked_close(KernelInodeId inode, uint64_t file_handle) {
   if (!check_descriptor(inode, file_handle) && has_unnotified_writer(inode)) {
-    record_unnoticed_loss(table_.get_inode(inode).id);
+    // A FLUSH has no open flags. Unless each descriptor has O_RDWR, record_writer_release()
+    // decides.
+    const KernelInode& state = table_.get_inode(inode);
+    record_unnoticed_loss(state.id,
+                          /*overrides_report=*/state.read_write_count == state.open_count &&
+                              has_lost_mapped_stores(inode) && has_local_report(inode));
   }
 }
 
@@ -124,10 +136,19 @@ Task<Result<>> StoreErrors::block_reads(InodeId id) {
   if (const auto loss = unshared_losses_.find(id); loss != unshared_losses_.end()) {
     CO_TRY(co_await share_loss(id, loss->second));
   }
-  if (!check_publication(id) && !co_await is_rebuilt_by_library(id)) {
+  const bool is_reported = check_publication(id).has_value();
+  if ((!is_reported || (co_await filesystem_->inspect_lost_file(id) == LostFileState::kReported &&
+                        unnoticed_losses_[id])) &&
+      !co_await is_rebuilt_by_library(id)) {
+    if (is_reported) {
+      add_unreported_loss(id, {EIO, /*includes_data=*/true});
+      unshared_losses_.try_emplace(id);
+      CO_TRY(co_await share_loss(id, std::nullopt));
+    }
     std::ignore = co_await filesystem_->block_reads_after_loss(id);
   }
   unnoticed_losses_.erase(id);
+  table_.get_record().erase_entry(EntryKind::kUnnoticedLoss, 0, id.number);
   co_return {};
 }
 

@@ -114,6 +114,13 @@ void PageWatcher::receive_write_back(const Request& request) {
   }
 }
 
+bool PageWatcher::has_write_back(KernelInodeId inode) const {
+  return services_.writer.is_writing(inode) ||
+         std::ranges::any_of(write_backs_, [inode](const Request& request) {
+           return request.header.nodeid == inode;
+         });
+}
+
 Task<> PageWatcher::watch_write_backs() {
   while (!write_backs_.empty()) {
     const KernelInodeId inode = write_backs_.front().header.nodeid;

@@ -41,6 +41,8 @@ class PageWatcher {
   // These pass `request` on to WritablePages and to PageWriter, now or later.
   void receive_write_back(const Request& request);
   void finish_close(const Request& request);
+  // True until the pages of each received write-back of `inode` are written or lost.
+  [[nodiscard]] bool has_write_back(KernelInodeId inode) const;
 
   // True if prepare_request() must precede the execution of a request.
   [[nodiscard]] bool has_pages() const { return !files_.empty(); }

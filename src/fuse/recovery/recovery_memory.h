@@ -73,6 +73,7 @@ enum class EntryKind : uint32_t {
   kReportingRequest,  // The file handle, and the identifier of the FSYNC.
   kProgramLayout,     // 0, and the joined layout hash.
   kInflatableSize,    // 0, and the cached size of a file that is open only for reading.
+  kUnnoticedLoss,     // The inode number, and the generation above a flag. The inode is 0.
 };
 
 // One item of the state that few inodes have.

@@ -125,7 +125,7 @@ void RequestRecorder::remove_outdated_marks(KernelInodeId inode) {
   if (RecordedInode& state = table_.get_record().get_inode(inode);
       state.has_volatile_changes() && filesystem_ != nullptr) {
     state.has_unwritten_data = filesystem_->has_unwritten_data(state.id);
-    state.has_unwritten_stores &= page_writer_.is_writing(inode);
+    state.has_unwritten_stores &= has_write_back_(inode);
   }
 }
 

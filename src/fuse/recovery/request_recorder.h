@@ -1,9 +1,11 @@
 // Enters the effects of requests in the RecoveryRecord, before their replies.
 #pragma once
 
+#include <functional>
+
 #include "fs/filesystem.h"
-#include "fuse/mapping/page_writer.h"
 #include "fuse/names/inode_table.h"
+#include "fuse/protocol/request.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {
@@ -15,8 +17,10 @@ class RequestRecorder {
  public:
   static constexpr Duration kCheckInterval = 100ms;
 
-  RequestRecorder(EventLoop& loop, InodeTable& table, const PageWriter& page_writer)
-      : loop_(loop), table_(table), page_writer_(page_writer), tasks_(loop) {}
+  // `has_write_back` is true from the arrival of a write-back until its pages are written or lost.
+  RequestRecorder(EventLoop& loop, InodeTable& table,
+                  std::function<bool(KernelInodeId)> has_write_back)
+      : loop_(loop), table_(table), has_write_back_(std::move(has_write_back)), tasks_(loop) {}
 
   // Null while the node has none.
   void set_filesystem(const Filesystem* filesystem) { filesystem_ = filesystem; }
@@ -38,7 +42,7 @@ class RequestRecorder {
 
   EventLoop& loop_;
   InodeTable& table_;
-  const PageWriter& page_writer_;
+  std::function<bool(KernelInodeId)> has_write_back_;
   const Filesystem* filesystem_ = nullptr;
   std::vector<KernelInodeId> marked_inodes_;  // Can have duplicates and unmarked inodes.
   TaskScope tasks_;

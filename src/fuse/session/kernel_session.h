@@ -245,7 +245,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   CloseBarrier close_barrier_{loop_, requests_, write_back_barrier_};
   FileLockHandler file_locks_;
   FailedAppends failed_appends_{table_, sizes_};
-  RequestRecorder recorder_{loop_, table_, page_writer_};
+  RequestRecorder recorder_{loop_, table_,
+                            std::bind_front(&PageWatcher::has_write_back, &page_watcher_)};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
   OrphanMonitor orphans_{{loop_, channel_, workers_, mount_worker_, table_, names_, reconciler_,
