@@ -27,3 +27,5 @@ and for up to 1 s for a scrub. The repair of a directory restarts after a freeze
 **Test:** `regressions/backup/background_work_changes_frozen_volume.py`, and `freeze_ignores_running_scrub.py` by a tester, a model. The conversion, the truncation and the assignment have no test in a freeze.
 
 **Expected failure:** `known_issues/stalls/freeze_delays_reclaim.py` shows that a freeze delays the reclaim beyond the 60 s of P3.
+
+**A recovery:** `known_issues/recovery/recovery_changes_frozen_volume.py` is the expected failure for a node that is killed during a freeze. The `thaw` then succeeds.

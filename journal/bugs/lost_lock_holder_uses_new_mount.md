@@ -19,3 +19,5 @@ Not covered: a mount that is older than the end of the other, an earlier mount o
 **Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. A scan of all processes if a mount finds markers.
 
 **Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`, `lost_lock_holder_uses_other_path.py` and `lock_markers_are_left_behind.py`.
+
+**Expected failure:** `known_issues/names/lost_lock_holder_uses_older_mount.py`. An older mount that had not yet made any change did deny the holder.

@@ -11,3 +11,5 @@
 **Cost:** A stuck node loses its file locks, as under protocol 1.3.
 
 **Test:** `regressions/recovery/old_protocol_stuck_node_stalls_others.py`, `OldProtocolStuckHolderTest`.
+
+**Expected failure:** `known_issues/upgrade/stuck_old_member_stalls_others.py` runs 1.3.0 on the stuck node.

@@ -12,3 +12,5 @@ A fifteenth would cover all, but would fail the creates of a volume with 94% of 
 **Cost:** Such a volume has 1% fewer inodes.
 
 **Test:** `regressions/space/old_volume_unlink_gives_enospc.py`.
+
+**Expected failure:** `known_issues/recovery/filled_old_volume_unlink_gives_enospc.py` lets 1.2.0 use every inode.

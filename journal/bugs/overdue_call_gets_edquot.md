@@ -13,3 +13,8 @@ One case remains. A kernel that takes over 2 s to forget a removed file looks th
 **Cost:** Two collections per node and queue, of about 25 ms each after the first long one.
 
 **Test:** `QuotaRefusalTest.CallThatHasWaitedForTheAccountStillCollectsTheOrphans`.
+
+**Attempts at an expected failure:** none gave a false `EDQUOT` on Linux 7.3 (one run each). For a slow forget, the node that had cached the file was stalled in a
+listing of its directory for 8 s, or its worker was stopped for 5 s. For a slow call that holds a reservation, a job repeated an allocation larger than the volume at a
+disk latency of 1 s, during pauses of its disk path of 6 s, and across the kill of a third node. At that latency, another allocation of 2 MiB in the tree took 97 s with
+its `open`, which was not traced.

@@ -15,5 +15,6 @@ A longer fixed hold was rejected: each member that stops answering would stall a
 
 **Test:** `regressions/backup/slow_links_prevent_snapshots.py`, and `SnapshotCreationTest.RenewsTheHoldsOnSlowLinks` and `.RetriesAfterAGapBetweenRenewals`.
 
-**Further tests:** `regressions/backup/very_slow_links_prevent_snapshots.py` has round trips of 400 ms. One run with 800 ms passed too.
-`known_issues/upgrade/old_member_prevents_snapshots_on_slow_links.py` is the expected failure beside 1.3.0.
+**Still open:** with round trips of 400 ms, about one creation in ten fails on a loaded machine with `a node is unreachable or awaits its recovery`. The first runs passed, so the bug was wrongly taken for fixed.
+From reading: a link counts as failing after 400 ms of silence, and each further failure of a suspect renews its probation.
+The expected failures are `known_issues/stalls/very_slow_links_prevent_snapshots.py`, which can miss the bug, and beside 1.3.0 `known_issues/upgrade/old_member_prevents_snapshots_on_slow_links.py`.

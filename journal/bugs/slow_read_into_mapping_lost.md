@@ -23,3 +23,6 @@ every 3 s, and keeps up to twice the pages (from the code).
 `slow_ring_read_into_mapping_lost.py` and `daemon_crash_loses_mapped_read.py`.
 
 **Expected failures:** `known_issues/data/uninspectable_slow_read_is_lost.py`, `slow_read_of_closed_source_is_lost.py` and `crash_fails_slow_mapped_read.py`.
+
+**An upgrade from 1.2.1:** `known_issues/upgrade/upgrade_fails_slow_mapped_read.py` gets `EIO`. The loss was not silent, whether the pages were dropped just before the
+upgrade, 8 s before it or after it (one run each).

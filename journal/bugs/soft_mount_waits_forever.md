@@ -24,3 +24,5 @@ A node cannot tell whether a refusing peer died during an outage of the whole di
 A node still waits if every member of its view answers and lacks the disk, while a node that it never knew has taken over the volume. That equals an outage in everything that it can observe.
 
 **Test:** `ClusterDiskOutageTest.NodeWhosePeersWereRestartedAtOnceFailsCalls`.
+
+**Expected failure:** `known_issues/stalls/replaced_soft_mount_waits_forever.py` shows the remaining wait.

@@ -14,3 +14,5 @@
 
 **Still open:** the suspension of the disk commands keeps its limit of 1.2 s, so a node with one writer cannot be upgraded at a disk latency of 1.4 s. The expected
 failure is `known_issues/upgrade/slow_disk_prevents_live_upgrade.py`.
+
+**From 1.3.0:** the expected failure is `known_issues/upgrade/old_release_gives_up_on_slow_calls.py`.
