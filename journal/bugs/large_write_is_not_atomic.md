@@ -21,7 +21,7 @@ of the inode lock until the last part. A wrong size only delays other calls: eac
 - The death of the node or a snapshot can separate the parts. One commit would need a log entry of up to 2 GiB, or extents that a replay can discard, which is a new disk format. It was not tried.
 - The size of an io_uring or uninspectable call is unknown. A guess would keep the lock for as long as a program reads in steps of 1 MiB.
 - 256 short `iovec` segments fill a request of any size from 256 bytes. Only an inspection of nearly every request would find them.
-- A caller that gets no CPU for 2 s between two parts loses the lock.
+- A caller that gets no CPU for 2 s between two parts loses the lock. So does [a call of over 5 s](large_write_evicts_healthy_node.md).
 
 **Cost:** One read of `/proc` for each request of 512 KiB or more that is a whole `read` or `write`, and five on another thread for a split call.
 One thread on a loaded machine, in three alternating runs: cached reads of 1 MiB fell from 2,860-3,340 to 1,610-1,790 MiB/s, and those of 8 MiB from 2,970-3,220 to 2,120-2,720 MiB/s.

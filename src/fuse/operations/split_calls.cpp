@@ -20,6 +20,9 @@ constexpr size_t kMinInspectedSize = Filesystem::kMaxTransferSize / 2;
 constexpr Duration kIdleTimeout = 2s;
 // While a part waits for its turn, for the disk, or for the eviction of a watcher of the size.
 constexpr Duration kTransferTimeout = 20s;
+// An older call keeps no lock after its current part. Otherwise its node would count as stuck, and
+// a freeze or a live upgrade would time out.
+constexpr Duration kMaxCallAge = 5s;
 constexpr Duration kExpiryPollInterval = 100ms;
 
 bool is_write(const Request& request) { return request.header.opcode == FUSE_WRITE; }
@@ -79,8 +82,9 @@ Task<Result<size_t>> SplitCalls::execute_part(Filesystem& filesystem, InodeId id
   }
   const Result<size_t> size = co_await transfer();
   if (Call* call = find_call(request);
-      call != nullptr && (size ? *size == range.end - range.begin && !request.ends_call
-                               : size.error().code == kErrorNotAtEnd)) {
+      call != nullptr && call->age < kMaxCallAge &&
+      (size ? *size == range.end - range.begin && !request.ends_call
+            : size.error().code == kErrorNotAtEnd)) {
     call->next_offset = range.end;
     call->remaining_time = kIdleTimeout;
   } else {
@@ -179,6 +183,7 @@ Task<> SplitCalls::expire_calls() {
     co_await sleep_for(loop_, kExpiryPollInterval);
     for (auto call = calls_.begin(); call != calls_.end() && has_lease_();) {
       call->second.remaining_time -= kExpiryPollInterval;
+      call->second.age += kExpiryPollInterval;
       if (call->second.remaining_time > 0s) {
         ++call;
       } else {

@@ -45,7 +45,9 @@ class SplitCalls {
     std::shared_ptr<WritablePages::ChangeGuard> change;
     uint64_t next_offset = 0;
     uint64_t end_offset = 0;
-    Duration remaining_time{};  // Counts only while the daemon runs and has its lease.
+    // These count only while the daemon runs and has its lease.
+    Duration remaining_time{};
+    Duration age{};
   };
 
   Call* find_call(const Request& request);

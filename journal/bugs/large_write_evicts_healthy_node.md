@@ -1,0 +1,14 @@
+# One long write evicted its node, and failed a freeze
+
+**Found by:** a tester (a model), in the fix of [split calls](large_write_is_not_atomic.md). No release has the bug.
+
+**Symptom:** A `write` that took over 14 s beside a remote `stat` got its node evicted as stuck. One of over 30 s failed `freeze`, and one of over 60 s
+`upgrade node` and `snapshot create`.
+
+**Cause:** Each part restarted the timeout of the retained lock, so the hold time had no bound.
+
+**Fix:** A call that has kept its lock for 5 s releases it after the current part.
+
+**Cost:** Other callers can see a part of such a call, as in 1.3.0. Keeping the lock would stall them for as long as a caller likes.
+
+**Test:** `regressions/sizes/large_write_evicts_healthy_node.py` and `large_write_fails_freeze.py`.
