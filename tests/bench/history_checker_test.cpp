@@ -178,6 +178,7 @@ TEST_F(HistoryCheckerTest, CopyAfterAnAbortMayLackOnlyTheAppendsSinceThePrevious
   append.node = 1;
   add_event(kLogEntry, kB, 90, 90, /*argument=*/0);
   add_event(kOtherIo, 0, 5, 6);
+  add_event(kOtherIo, 0, 10, 11, kTransferStepArgument);
   add_event(kRead, 0, 11, 12, /*argument=*/0);
   EXPECT_EQ(get_violations(), Names{});
   append.end_time = make_time(4);

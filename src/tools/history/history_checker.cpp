@@ -298,8 +298,9 @@ void extend_reads_after_aborts(std::vector<HistoryEvent>& events) {
   for (HistoryEvent& event : events) {
     if (event.error_code == ENOTCONN || event.error_code == ECONNABORTED) {
       abort_times[event.node] = event.end_time;
-    } else if (is_call(event) && (event.workload == HistoryWorkload::kGrowth ||
-                                  event.workload == HistoryWorkload::kMapping)) {
+    } else if (is_call(event) && event.argument != kTransferStepArgument &&
+               (event.workload == HistoryWorkload::kGrowth ||
+                event.workload == HistoryWorkload::kMapping)) {
       const WallTime previous_start_time =
           std::exchange(previous_start_times[{event.node, event.workload}], event.start_time);
       if (event.action == HistoryAction::kRead && previous_start_time < abort_times[event.node]) {

@@ -15,6 +15,8 @@ namespace rollfs {
 inline constexpr uint64_t kMappedRegistersPerFile = 6;
 // In that workload, the `argument` of a kRead or kWrite that is a load or a store.
 inline constexpr uint64_t kMappedAccess = 1;
+// The `argument` of a kOtherIo that belongs to a transfer, and need not have reached the daemon.
+inline constexpr uint64_t kTransferStepArgument = UINT64_MAX;
 
 // This many consecutive objects of HistoryWorkload::kDeferral are in one file. The number of a
 // file, modulo kMaximumHistoryNodeCount, is the node that writes it.

@@ -251,7 +251,8 @@ class GrowthClient : public LogClient {
   template <typename Transfer>
   Result<bool> transfer_records(BenchFile& file, uint64_t object, BenchFile& output,
                                 Transfer transfer) {
-    const HistoryEvent other_call{.action = HistoryAction::kOtherIo, .object = object};
+    const HistoryEvent other_call{
+        .action = HistoryAction::kOtherIo, .object = object, .argument = kTransferStepArgument};
     const uint64_t offset = get_read_offset(object);
     auto input_offset = static_cast<off_t>(offset);
     const auto end_offset = static_cast<off_t>(offset + kReadSize);
@@ -271,6 +272,7 @@ class GrowthClient : public LogClient {
         break;
       }
       event.action = HistoryAction::kOtherIo;
+      event.argument = kTransferStepArgument;
       get_context().recorder.add_event(event);
     }
     const size_t size = (input_offset - offset) / kRecordSize * kRecordSize;
