@@ -3,7 +3,7 @@
 **Found by:** a tester (a model), in the fix of [split calls](large_write_is_not_atomic.md). No release has the bug.
 
 **Symptom:** A `write` that took over 14 s beside a remote `stat` got its node evicted as stuck. One of over 30 s failed `freeze`, and one of over 60 s
-`upgrade node` and `snapshot create`.
+`upgrade node` and `snapshot create`. A long `read` beside a remote write evicted its node too.
 
 **Cause:** Each part restarted the timeout of the retained lock, so the hold time had no bound.
 
