@@ -81,6 +81,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     CO_TRY(co_await adopter_.start());
     space_.start();
     cleaner_.start();
+    damage_monitor_.start();
     restored_space_guard_ = {};
     is_running_ = true;
     write_server_.start();

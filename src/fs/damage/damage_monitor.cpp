@@ -72,6 +72,13 @@ Task<> DamageMonitor::refresh_entries(Duration timeout) {
   }
 }
 
+void DamageMonitor::start() {
+  is_started_ = true;
+  if (!pending_reports_.empty() || is_refresh_requested_) {
+    start_worker();
+  }
+}
+
 Task<> DamageMonitor::stop() {
   is_stopped_ = true;
   if (pending_reports_.empty() && running_update_count_ == 0) {
@@ -81,7 +88,7 @@ Task<> DamageMonitor::stop() {
 }
 
 void DamageMonitor::start_worker() {
-  if (tasks_.get_task_count() == 0 && !is_stopped_) {
+  if (tasks_.get_task_count() == 0 && is_started_ && !is_stopped_) {
     worker_start_time_ = volume_.get_loop().get_time();
     tasks_.spawn(run_worker());
   }

@@ -34,6 +34,9 @@ class DamageMonitor {
   // Drops the entries whose damage is gone, also if their inode is unchanged.
   Task<Result<>> recheck_all_entries() { return recheck_entries(/*skips_unchanged=*/false); }
 
+  // Stores the reports so far, and later ones at once. That allocates, so the slot table must be
+  // loaded.
+  void start();
   // Ends the background work.
   Task<> stop();
 
@@ -64,6 +67,7 @@ class DamageMonitor {
   TimePoint worker_start_time_;
   size_t running_update_count_ = 0;
   bool is_refresh_requested_ = false;
+  bool is_started_ = false;
   bool is_stopped_ = false;
   WaitQueue worker_finished_;
   TaskScope tasks_{volume_.get_loop()};
