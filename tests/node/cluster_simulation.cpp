@@ -129,12 +129,6 @@ Configuration choose_configuration(uint64_t seed) {
   return configuration;
 }
 
-struct InjectedFault {
-  Fault fault;
-  size_t node_index;
-  Duration duration;
-};
-
 class ClusterSimulation {
  public:
   explicit ClusterSimulation(const Configuration& configuration)
@@ -242,7 +236,7 @@ class ClusterSimulation {
         injected_faults_.size() > 1 ||
         std::ranges::count(injected_faults_, Fault::kDiskErrors, &InjectedFault::fault) > 0;
     if (is_compound) {
-      evictions_.record_compound_fault(duration);
+      evictions_.record_compound_fault(injected_faults_, duration);
     } else if (!injected_faults_.empty()) {
       const InjectedFault& only = injected_faults_.front();
       evictions_.record_single_fault(only.fault, only.node_index, only.duration);

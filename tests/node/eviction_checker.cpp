@@ -149,11 +149,20 @@ void EvictionChecker::record_single_fault(Fault fault, size_t node_index, Durati
   }
 }
 
-void EvictionChecker::record_compound_fault(Duration duration) {
+void EvictionChecker::record_compound_fault(const std::vector<InjectedFault>& faults,
+                                            Duration duration) {
   std::ranges::fill(expected_ids_, std::nullopt);
-  for (size_t index = 0; index < deadlines_.size(); ++index) {
+  // A fault can last until the last one is healed.
+  std::map<size_t, Duration> disk_lags;
+  for (const InjectedFault& injected : faults) {
+    if (get_eviction_timeout(injected.fault) &&
+        can_fail_link(injected.fault, /*involves_faulty_node=*/true, /*is_heartbeat=*/true)) {
+      disk_lags[injected.node_index] += kMaxLagPerFailure;
+    }
+  }
+  for (const auto& [index, lag] : disk_lags) {
     disk_lag_sums_[index] = {cluster_.get_simulator().get_elapsed_time(),
-                             std::min(duration, kLagTimeout)};
+                             std::min({lag, duration, kLagTimeout})};
   }
   const bool is_overdue = accumulate_failure(list_links(std::nullopt, 0),
                                              cluster_.get_simulator().get_elapsed_time() - duration,

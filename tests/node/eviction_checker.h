@@ -8,6 +8,12 @@
 
 namespace rollfs {
 
+struct InjectedFault {
+  Fault fault;
+  size_t node_index;
+  Duration duration;
+};
+
 class EvictionChecker {
  public:
   explicit EvictionChecker(SimulatedCluster& cluster);
@@ -16,7 +22,7 @@ class EvictionChecker {
   void record_members();
   // Call these when the fault, or the last of several, has just been healed.
   void record_single_fault(Fault fault, size_t node_index, Duration duration);
-  void record_compound_fault(Duration duration);
+  void record_compound_fault(const std::vector<InjectedFault>& faults, Duration duration);
 
   // Fails if a node has a new incarnation that no fault explains.
   [[nodiscard]] Result<> check_members() const;
