@@ -8,7 +8,8 @@
 
 From reading, a cancellation after the index is rebuilt also drops the files whose link count may be too low, as a stop or a crash does.
 
-**Fix:** None has been tried. Each worker of the pass would need a permit per step, so that the counts can wait without one. Finishing the repair before the freeze would instead fail
-every freeze on a large volume.
+**Fix:** A freeze waits for a running repair of a directory, and no other begins until the thaw. A stop or a crash can still drop those files.
 
-**Test:** The scenario, an expected failure.
+**Cost:** During such a repair, a freeze holds up all changes until the repair ends, or fails at its timeout. To pause the counts instead, each worker of the pass would need a permit per step. That has not been tried.
+
+**Test:** `tests/scenarios/regressions/damage/freeze_restarts_repair.py`.

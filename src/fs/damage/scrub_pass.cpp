@@ -1,6 +1,7 @@
 #include "fs/damage/scrub_pass.h"
 
 #include "base/log.h"
+#include "base/scope_exit.h"
 #include "fs/damage/damage_confirmation.h"
 #include "fs/damage/directory_repair.h"
 #include "fs/damage/file_repair.h"
@@ -227,6 +228,11 @@ Task<Result<>> ScrubPass::repair_directory(InodeId id) {
   if (state_.repaired_directory.number != 0 && state_.repaired_directory != id) {
     co_return make_error(ECANCELED);  // The next pass finishes the other repair first.
   }
+  if (volume_.background_gate.is_closed()) {
+    co_return make_error(ECANCELED);  // The freeze would have to wait for the whole repair.
+  }
+  is_repairing_directory_ = true;
+  const ScopeExit end_repair([this] { is_repairing_directory_ = false; });
   state_.repaired_directory = id;
   CO_TRY(co_await save_state_());
   const Result<> result = co_await rebuild_directory(services_, monitor_, id, is_stopping_);

@@ -23,6 +23,7 @@ class ScrubPass {
   // Returns at the end of the volume, or with ECANCELED soon after request_stop().
   Task<Result<>> check_volume();
   void request_stop();
+  [[nodiscard]] bool is_repairing_directory() const { return is_repairing_directory_; }
   [[nodiscard]] const ScrubState& get_state() const { return state_; }
 
  private:
@@ -55,6 +56,7 @@ class ScrubPass {
   Mutex queue_mutex_;
   Mutex repair_mutex_;
   TimePoint next_read_time_ = TimePoint::min();
+  bool is_repairing_directory_ = false;
   bool is_stopping_ = false;
   WaitQueue stop_requested_;
 };

@@ -174,7 +174,9 @@ Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {
   TaskScope scope(volume_.get_loop());
   scope.spawn(store_result(pass.check_volume(), result, worker_wakeup_));
   Result<> save_result;
-  while (!result && save_result && !is_stopped_ && !volume_.background_gate.is_closed()) {
+  // The stored progress lacks the counts of a directory's repair, so a freeze waits for that.
+  while (!result && save_result && !is_stopped_ &&
+         (!volume_.background_gate.is_closed() || pass.is_repairing_directory())) {
     co_await worker_wakeup_.wait_until(volume_.get_loop().get_time() + kSaveInterval);
     save_result = co_await save_progress(ScrubPhase::kRunning);
   }

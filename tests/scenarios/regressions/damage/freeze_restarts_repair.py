@@ -12,7 +12,7 @@ import time
 from disk_image import SECTOR_SIZE, Layout, access_image
 from fault_cluster import Cluster, exit_with_verdict, get_time, run_rollfs
 
-BUCKET_TYPE, DIRECTORY_COUNT, FREEZE_INTERVAL, TIMEOUT = 10, 6000, 4, 60
+BUCKET_TYPE, DIRECTORY_COUNT, FREEZE_INTERVAL, TIMEOUT = 10, 6000, 4, 120
 
 
 def main() -> int:
@@ -34,7 +34,7 @@ def main() -> int:
         while state == "running" and get_time() < start_time + TIMEOUT:
             time.sleep(FREEZE_INTERVAL)
             if "--control" not in sys.argv:
-                run_rollfs("freeze", root)
+                run_rollfs("freeze", root, "--timeout", f"{TIMEOUT}s")
                 run_rollfs("thaw", root)
             state = json.loads(run_rollfs("scrub", "status", root, "--json").stdout)["state"]
         print(f"scrub: expected=finished actual={state} after {get_time() - start_time:.0f} s")
