@@ -10,7 +10,7 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -56,9 +56,12 @@ def run_container(root: str, connection: Connection, check: Callable[[], bool]) 
     connection.send(check())
 
 
-def check_link(check: Callable[[], bool]) -> int:
+def check_link(check: Callable[[], bool], mount_arguments: Sequence[str] = ()) -> int:
     """Calls `check` as root of the container, in the directory of `file` and `link`."""
-    with Cluster(1) as cluster, tempfile.TemporaryDirectory() as reference:
+    with (
+        Cluster(1, arguments=mount_arguments) as cluster,
+        tempfile.TemporaryDirectory() as reference,
+    ):
         root = reference if "--control" in sys.argv else cluster.get_path(0)
         os.chmod(cluster.directory, 0o755)
         os.chown(root, FIRST_ID, FIRST_ID)
