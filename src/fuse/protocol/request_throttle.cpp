@@ -30,8 +30,10 @@ RequestThrottle::RequestThrottle(EventLoop& loop, RequestQueue& requests,
 
 bool RequestThrottle::try_start(PendingRequest& request) {
   const size_t size = get_transfer_size(request);
-  // Other nodes can be waiting for a job of the worker, or for a locked page.
+  // Other nodes can be waiting for a job of the worker, or for a locked page. The requests that
+  // fill the window can be waiting for the lock of a split call.
   const bool may_start = queue_.try_bypass(size) || request.worker_job || request.is_page_read() ||
+                         request.has_call_lock() ||
                          (request.header.opcode == FUSE_WRITE && size > FairQueue::kMaxSmallSize);
   if (may_start) {
     begin_transfer(request, size);
@@ -58,7 +60,7 @@ Task<> RequestThrottle::delay_write_reply(Request& write) {
   PendingRequest& request = *get_pending_request(write).position;
   const bool is_large = request.transfer.has_value();
   request.transfer.reset();
-  if (!is_large || queue_.has_free_window()) {
+  if (!is_large || write.has_call_lock() || queue_.has_free_window()) {
     return {};
   }
   requests_.discard_write_data(request);
