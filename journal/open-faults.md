@@ -22,6 +22,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 - With `durability=close`, no command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested. An overwrite
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
+- After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
   [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
 - The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node or its adopter has recorded them, and through older hard links of 1.3.0.
@@ -56,6 +57,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair.
+- From reading: `scrub stop`, an unmount or a crash after the rebuild of an index [can leave a link count too low](bugs/freeze_restarts_repair.md).
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) on a device without a WWID, or if none was recorded. It can then block the original.
