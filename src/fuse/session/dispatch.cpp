@@ -148,6 +148,7 @@ void KernelSession::close_descriptor(RequestIterator request) {
     channel_.send_error(request->header.unique, EIO);
   } else if (prepare_close(inode) || may_ignore_loss ||
              store_errors_.get_reports().get_written_end(*request) > 0) {
+    request->ignores_timeout = may_ignore_loss;  // The exit would discard the error.
     submit_request(*request);
     return;
   } else {

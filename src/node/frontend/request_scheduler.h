@@ -28,6 +28,7 @@ struct ScheduledRequest : ListHook {
   TimePoint arrival_time;
   bool is_repeatable = false;        // Has no effect that an execution could duplicate.
   bool is_change = false;            // Subject to the ChangePolicy.
+  bool ignores_timeout = false;      // Waits as if Options::timeout had no value.
   ChangeReceipt* receipt = nullptr;  // With one, a change continues in the next incarnation.
   CancellationFlag cancellation;  // If set, the filesystem starts no change for the task any more.
   TimePoint abandon_time;         // Set together with `cancellation`.
