@@ -128,7 +128,8 @@ Task<> RequestScheduler::expire_requests() {
     const bool had_requests = !requests_.empty();
     for (auto next = requests_.begin();
          next != requests_.end() && has_timed_out(next->arrival_time);) {
-      if (ScheduledRequest& request = *next++; request.state != RequestState::kAbandoned && !request.ignores_timeout) {
+      if (ScheduledRequest& request = *next++;
+          request.state != RequestState::kAbandoned && !request.ignores_timeout) {
         count_probe("frontend.request_expired");
         try_abandon_request(request, EIO);
       }
