@@ -27,5 +27,13 @@ A later series compared `ed53a37e`, with the fixes of quotas, late writes and lo
 | Disk commands per scratch file | 7.4, 8.0, 8.0 | 8.6, 8.7, 9.0 |
 | CPU time of the daemons per scratch file, us | 1,696, 1,515, 1,406 | 1,527, 1,699, 1,637 |
 
+A third series compared `0acc49a1`, with the fixes of split calls, lost stores and freezes. Every run met the criteria of the rate, with a p99 of at most 25 ms and no error.
+The host kept the CPUs waiting for 3 to 214 s per run.
+
+| Measure, in the order of the runs | 1.3.0 | `0acc49a1` |
+|---|---|---|
+| Longest call, ms | 103, 43, 46 | 49, 28, 194 |
+| CPU time of the daemons per scratch file, us | 1,969, 1,594, 1,550 | 1,699, 1,590, 2,304 |
+
 Small writes pay for the [order of data and log entry](bugs/two_damaged_sectors_undo_write.md), which adds a round trip. That cause is
 counted, not measured by itself. The capacity has not been measured.

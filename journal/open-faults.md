@@ -9,7 +9,7 @@ mostly under the same name. For those in no row of this table, no fix has been b
 
 | State of the fix | Scenarios |
 |---|---|
-| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
 | **Tried, and failed or undone** | `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
@@ -207,7 +207,7 @@ Tester models reported these on a development version whose commits are lost. Th
   The slowest live upgrades [miss the pause target](../docs/handover.md#pause). `METHOD=remount` has not run with the whole cycle.
 - A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
-  A node then sent about 80 lock messages per second for directory times. So delayed scratch files may count as persistent ones, which would sustain the overload; that is not traced.
+  The [history's own load](overload-1.3.1.md) saturates the CPUs; the farm alone catches up.
   On `33edbb9`, seed 999 passed for 300 s at 5,000 files/s with `SCALE=0.5`. After a pause of the disk and further faults, its backlog reached 52 s and took 150 s to drain. On 24 nodes at 2,000/s, that of a 14 s pause drained in 5 s.
   With the history beside the farm, 64 nodes of 1.2.1 saturate 32 cores. The rolling upgrade then never reached 5,000 files/s. With `HISTORY_INTERVAL=1s` it upgraded only 9 nodes in 4 minutes,
   without a failed call, and was stopped; the slow upgrades were not traced. A chaos run of `fed3a3f` with seed 999, beside builds, fell 6 minutes behind and was stopped without a verdict.

@@ -9,6 +9,6 @@
 
 **Fix:** A call that has kept its lock for 5 s releases it after the current part.
 
-**Cost:** Other callers can see a part of such a call, as in 1.3.0. Keeping the lock would stall them for as long as a caller likes.
+**Cost:** Other callers can see a part of such a call, as in 1.3.0, and append inside it (the expected failure `slow_append_is_interleaved`). Keeping the lock would stall them for as long as a caller likes.
 
 **Test:** `regressions/sizes/large_write_evicts_healthy_node.py` and `large_write_fails_freeze.py`.
