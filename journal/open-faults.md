@@ -205,7 +205,7 @@ Tester models reported these on a development version whose commits are lost. Th
   takes about 22 sends by counting, against a target of 15 ([designs](capacity-attribution.md)).
 - The [rolling upgrade of 64 nodes](upgrade-1.3.md#runs) failed its check of the logs: three nodes could not lower a cached size during the return to 1.2.1. Not traced.
   The slowest live upgrades [miss the pause target](../docs/handover.md#pause). `METHOD=remount` has not run with the whole cycle.
-- A chaos run has passed on 64 nodes only at a tenth of the load. At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
+- A chaos run has passed on 64 nodes only at a tenth of the load, or [for 200 s](overload-1.3.1.md). At the full load, seed 999 [failed](bugs/rejoined_node_stalls_size_updates.md).
   Its repetition on `2fbb6a1` was stopped in its final checks, without a verdict. In both runs the CPUs were saturated, and after two minutes the scratch rate stayed near 1,000/s of 5,000 for most of the time.
   The [history's own load](overload-1.3.1.md) saturates the CPUs; the farm alone catches up.
   On `33edbb9`, seed 999 passed for 300 s at 5,000 files/s with `SCALE=0.5`. After a pause of the disk and further faults, its backlog reached 52 s and took 150 s to drain. On 24 nodes at 2,000/s, that of a 14 s pause drained in 5 s.

@@ -1,13 +1,14 @@
 # The scratch rate in chaos runs
 
 In a chaos run on 64 nodes and 32 cores, the scratch rate falls to between 1,000 and 3,000 of 5,000 files/s after the first fault, and mostly stays there.
-The suspect was a feedback in `ScratchPredictor`. These runs used seed 4108 on a virtual machine whose host took up to 45% of the CPU time, and at times 80%.
+The suspect was a feedback in `ScratchPredictor`. All but the last of these runs used seed 4108. They ran on a virtual machine whose host took up to 45% of the CPU time, and at times 80%.
 
 | Run | Result |
 |---|---|
 | `bench farm` alone under `cluster chaos`, 135 s, at a raised priority beside builds | After a disk pause of 13 s, the farm ran at up to 10,000/s, and its backlog drained in 25 s. The rate held across eight other faults, with one dip to 4,000/s. The longest call took 20.2 s |
 | `scripts/chaos-run.sh`, three runs of 110 to 150 s | The CPUs were saturated from the end of the first fault on, with about 1,000 runnable threads. No verdict passed |
 | The same for 600 s, after the three fixes below | No verdict. The image in memory had grown to 78 GB after 400 s, so the faults were stopped, and the kernel then killed both workloads for lack of memory. The rate was as low as before |
+| The same with seed 999 for 200 s, at `ba33eed6`, with at most 9% taken by the host | Passed: 13 rounds, 3.5 million recorded calls, and at most 27.7 s on the nodes without an outage. The farm completed 945,000 of about 1,075,000 scratch files, so its backlog had not drained |
 
 So the brief's load alone does not collapse, and the predictor is unchanged. The first fault of this seed starts with the run, and blocks the history's clients of
 shared files for 20 s. That is why the rate seemed to fall with the recovery: those clients then start, and each of their changes of a size or a mode reaches 63 other nodes.
