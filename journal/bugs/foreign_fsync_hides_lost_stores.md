@@ -16,4 +16,4 @@ Tracking the handles would not help, since a crash of the daemon forgets them.
 
 **Cost:** An overwrite in place after that `fsync` does not prevent the mark ([a late exit](late_exit_blocks_rewritten_file.md)), nor does a `sync FILE` on the same node before the exit.
 
-**Test:** `regressions/mapping/foreign_fsync_hides_lost_stores.py`.
+**Test:** `regressions/mapping/foreign_fsync_hides_lost_stores.py`. `known_issues/data/exit_precedes_mark_of_lost_stores.py` shows what is still open.

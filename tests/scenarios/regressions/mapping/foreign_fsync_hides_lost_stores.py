@@ -5,7 +5,7 @@ a second job there opens the file for writing and calls fsync. The first job the
 0, without checking a result. Node 0 must read the stores or get EIO, until `sync FILE`.
 - `closed`: the second job has closed its descriptor before that exit.
 - `open`: it has not, so only the RELEASE after the exit marks the file.
-- `rewritten`: it has truncated and rewritten the file, which must stay readable.
+- `rewritten`: it has truncated and rewritten the file, which must keep that content.
 --control omits the fsync.
 """
 
@@ -22,6 +22,8 @@ from uncommitted_changes import get_error
 
 NAMES = ("closed", "open", "rewritten")
 RELEASE_TIMEOUT = 20
+NEW_DATA = bytes(byte ^ 0xFF for byte in DATA)
+RIGHT_RESULTS = {"durable", "signaled", "EIO"}
 
 
 def store_and_exit(path: str, connection: Connection) -> None:
@@ -49,18 +51,21 @@ def main() -> int:
                 if name != "open":
                     file.close()
                 if name == "rewritten":
-                    write_file(path, DATA)
+                    write_file(path, NEW_DATA)
                 if job.is_alive():
                     connection.send("exit")
                 deadline = time.monotonic() + (RELEASE_TIMEOUT if name == "open" else 0)
                 while classify_result(job, path) == "lost" and time.monotonic() < deadline:
                     time.sleep(0.1)
                 actual[name] = classify_result(job, path)
+                if name == "rewritten" and get_error(read_file, path) == 0:
+                    actual[name] = "intact" if read_file(path) == NEW_DATA else "changed"
             subprocess.run(["sync", path], check=False, capture_output=True)
             actual[f"errno of {name} after sync"] = str(get_error(read_file, path))
-    print(f"results of the first jobs: expected=none lost, and errno 0 after sync {actual=}")
+    print(f"results: expected={RIGHT_RESULTS}, rewritten intact, errno 0 after sync {actual=}")
     is_readable = all(actual[f"errno of {name} after sync"] == "0" for name in NAMES)
-    return int("lost" in actual.values() or actual["rewritten"] == "EIO" or not is_readable)
+    is_reported = {actual["closed"], actual["open"]} <= RIGHT_RESULTS
+    return int(not (is_reported and actual["rewritten"] == "intact" and is_readable))
 
 
 if __name__ == "__main__":

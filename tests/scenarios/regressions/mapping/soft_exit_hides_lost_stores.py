@@ -16,6 +16,7 @@ from shared_mapping import map_file
 from uncommitted_changes import evict_node
 
 OUTAGE_DURATION = 36
+RIGHT_RESULTS = {"durable", "signaled", "EIO"}
 
 
 def run_job(path: str, connection: Connection) -> None:
@@ -41,8 +42,8 @@ def main() -> int:
         cluster.control_node(1, "reconnect-disk")
         cluster.wait_until_healthy()
         actual.append(classify_result(job, path))
-    print(f"results before and after the rejoin: expected=none lost {actual=}")
-    return int("lost" in actual)
+    print(f"results before and after the rejoin: expected={RIGHT_RESULTS} {actual=}")
+    return int(actual[0] not in {"waiting", *RIGHT_RESULTS} or actual[1] not in RIGHT_RESULTS)
 
 
 if __name__ == "__main__":
