@@ -47,6 +47,7 @@ add_release(1.2.0)
 add_release(1.2.1)
 add_release(1.3.0)
 
+add_library(lagging_clock MODULE mount/lagging_clock/main.cpp)
 add_scenarios(regressions)
 add_scenarios(limits)
 add_scenarios(known_issues --expect-failure)
