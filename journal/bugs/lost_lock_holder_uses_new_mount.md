@@ -14,10 +14,10 @@ A marker also names its volume, so a new mount at another path counts the mounts
 Markers used to stay after a kill until a mount at the same path, and after a return to 1.3.0, which made a running mount look ended. Any new daemon now removes those whose device is absent from
 `/sys/class/bdi`, and a predecessor removes its own if its successor has not locked their directory. One empty directory stays for each device number.
 
-Not covered: a mount that is older than the end of the other, an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
+A mount at first searched only once, so one that already existed admitted the holder. It now searches again before its first request in each view.
 
-**Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. A scan of all processes if a mount finds markers.
+Not covered: the moment between the grant to a new holder and this node's receipt of that view, a lock of a mount that is still attached and has a daemon, an earlier mount of 1.3.0 or without root, a holder that has closed the dead descriptor and ignored the error, and orphans from before the new mount.
 
-**Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`, `lost_lock_holder_uses_other_path.py` and `lock_markers_are_left_behind.py`.
+**Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. Each request compares the epoch, and each view costs a listing of the markers' directories. A scan of all processes if a mount finds markers.
 
-**Expected failure:** `known_issues/names/lost_lock_holder_uses_older_mount.py`. An older mount that had not yet made any change did deny the holder.
+**Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`, `lost_lock_holder_uses_other_path.py`, `lost_lock_holder_uses_older_mount.py` and `lock_markers_are_left_behind.py`.
