@@ -3,7 +3,9 @@
 #include <linux/capability.h>
 #include <unistd.h>
 
+#include "format/xattrs.h"
 #include "fuse/caller/caller_permissions.h"
+#include "fuse/operations/owner_checks.h"
 
 namespace rollfs {
 
@@ -31,13 +33,29 @@ Result<> check_alias_change(const fuse_in_header& header, const AccessRules& rul
   }
   const bool changes_owners = (input.valid & (FATTR_UID | FATTR_GID)) != 0;
   const std::optional<fuse_in_header> thread = apply_thread_credentials(header);
-  if (!thread || (!changes_owners && (input.valid & FATTR_MODE) == 0)) {
+  if (!thread) {
     return {};
   }
   CallerPermissions caller(*thread);
+  if (!changes_owners && !needs_owner(input)) {
+    return is_touch(input) && caller.may_act_as_owner(rules.permissions) == false
+               ? check_alias_access(header, rules, W_OK)
+               : Result<>();
+  }
   return caller.may_act_as_owner(rules.permissions) == false &&
                  (!changes_owners || caller.has_capability(CAP_CHOWN, rules.permissions) == false)
              ? make_error(EPERM)
+             : Result<>();
+}
+
+Result<> check_alias_xattr_change(const fuse_in_header& header, const AccessRules& rules,
+                                  std::string_view name) {
+  if (is_acl_name(name)) {  // It needs the same privilege as the mode.
+    return check_alias_change(header, rules, {.valid = FATTR_MODE}, /*is_open_for_writing=*/false);
+  }
+  // The overlay sets its own attributes in the threads of all callers.
+  return name.starts_with("user.") && !name.starts_with("user.overlay.")
+             ? check_alias_access(header, rules, W_OK)
              : Result<>();
 }
 

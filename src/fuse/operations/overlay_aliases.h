@@ -12,11 +12,13 @@ namespace rollfs {
 
 Task<Result<bool>> may_have_overlay_aliases(Filesystem& filesystem, InodeId id);
 
-// Both succeed for a thread that is not visible.
+// These succeed for a thread that is not visible.
 Result<> check_alias_access(const fuse_in_header& header, const AccessRules& rules,
                             uint32_t access_mask);
 // `is_open_for_writing` admits a truncation, since that of a descriptor looks the same.
 Result<> check_alias_change(const fuse_in_header& header, const AccessRules& rules,
                             const fuse_setattr_in& input, bool is_open_for_writing);
+Result<> check_alias_xattr_change(const fuse_in_header& header, const AccessRules& rules,
+                                  std::string_view name);
 
 }  // namespace rollfs

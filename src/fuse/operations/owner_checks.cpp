@@ -7,7 +7,11 @@
 #include "fuse/caller/request_caller.h"
 
 namespace rollfs {
-namespace {
+
+bool is_touch(const fuse_setattr_in& input) {
+  return (input.valid & (FATTR_ATIME_NOW | FATTR_MTIME_NOW)) != 0 &&
+         (input.valid & FATTR_SIZE) == 0;
+}
 
 bool needs_owner(const fuse_setattr_in& input) {
   const auto sets_time = [&](uint32_t time_flag, uint32_t now_flag) {
@@ -17,8 +21,6 @@ bool needs_owner(const fuse_setattr_in& input) {
          ((input.valid & FATTR_SIZE) == 0 &&
           (sets_time(FATTR_ATIME, FATTR_ATIME_NOW) || sets_time(FATTR_MTIME, FATTR_MTIME_NOW)));
 }
-
-}  // namespace
 
 Result<uint32_t> OwnerChecker::check_attribute_change(const fuse_setattr_in& input,
                                                       const Permissions& file) {

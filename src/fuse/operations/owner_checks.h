@@ -9,6 +9,11 @@
 
 namespace rollfs {
 
+// True for utimes() with the current time.
+bool is_touch(const fuse_setattr_in& input);
+// True for a change of the mode, or to a given time.
+bool needs_owner(const fuse_setattr_in& input);
+
 // `file` has the current permissions. The results are those of an OwnerCheck.
 class OwnerChecker {
  public:

@@ -15,12 +15,6 @@
 namespace rollfs {
 namespace {
 
-// True for utimes() with the current time.
-bool is_touch(const fuse_setattr_in& input) {
-  return (input.valid & (FATTR_ATIME_NOW | FATTR_MTIME_NOW)) != 0 &&
-         (input.valid & FATTR_SIZE) == 0;
-}
-
 bool needs_write_access(const fuse_setattr_in& input) {
   return is_touch(input) || (input.valid & (FATTR_SIZE | FATTR_FH)) == FATTR_SIZE;
 }

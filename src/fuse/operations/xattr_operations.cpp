@@ -195,11 +195,9 @@ Task<Result<Reply>> Operations::remove_xattr(Request& request) {
 
 Task<Result<Reply>> Operations::change_xattr(const Request& request, XattrChange change) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  if (is_acl_name(change.name) &&
-      table_.get_inode(request.header.nodeid).metadata.has_overlay_aliases) {
+  if (table_.get_inode(request.header.nodeid).metadata.has_overlay_aliases) {
     const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
-    const fuse_setattr_in mode_change{.valid = FATTR_MODE};  // It needs the same privilege.
-    CO_TRY(check_alias_change(request.header, rules, mode_change, /*is_open_for_writing=*/false));
+    CO_TRY(check_alias_xattr_change(request.header, rules, change.name));
   }
   change.check_owner = std::bind_front(
       &OwnerChecker::check_xattr_change,
