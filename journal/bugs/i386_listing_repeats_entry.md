@@ -4,8 +4,12 @@
 
 **Symptom:** In a directory of 200,000 names, `getdents64` with 280 bytes kept returning one of them. The buffers of glibc and musl are large enough.
 
-**Cause:** Two names have the same 31-bit cookie. The first gets the position of the request, which advances only if the caller also has room for the second.
+**Cause:** Two names have the same 31-bit cookie. The first got the position of the request, which advanced only if the caller also had room for the second.
 
-**Fix:** None was built. It needs state for each open directory, which a restart of the daemon must keep, and a repeated position can also come from `seekdir`.
+**Fix:** The first gets the next unused cookie after that position, and `NarrowCookieTable` maps it to the exact one for that open directory. So `seekdir` can tell the two apart.
+Without the record, the listing continues at the first name as before. Such a program therefore gets a name twice if a rejoin, a restart of the daemon or 1,024 other collisions fall
+between those two calls. It still repeats the name without end if the preceding entry has the adjacent cookie, as for 1 in 10,000 collisions among 200,000 names.
 
-**Test:** `known_issues/names/i386_listing_repeats_entry.py`.
+**Cost:** By count: up to 1,024 records per mount, which each READDIR of a 32-bit program searches.
+
+**Test:** `regressions/names/i386_listing_repeats_entry.py` and `DirectoryListingTest`.

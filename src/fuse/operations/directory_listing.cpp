@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kLastDotCookie = 2;
 constexpr int kDroppedBitCount = 31;
+constexpr size_t kMaxIntermediateCookieCount = 1024;
 
 size_t get_dirent_offset(bool is_plus) { return is_plus ? offsetof(fuse_direntplus, dirent) : 0; }
 
@@ -25,22 +26,41 @@ uint64_t narrow_cookie(uint64_t cookie) {
 
 }  // namespace
 
-uint64_t widen_cookie(uint64_t narrow_cookie) {
-  if (narrow_cookie <= kLastDotCookie) {
-    return narrow_cookie;
+uint64_t NarrowCookieTable::widen_cookie(OpenDirectory directory, uint64_t start_cookie) {
+  if (start_cookie == 0) {  // The kernel inode of a directory can reuse a file handle.
+    std::erase_if(intermediate_cookies_,
+                  [&](const IntermediateCookie& cookie) { return cookie.directory == directory; });
   }
-  return narrow_cookie < kMaxNarrowCookie ? ((narrow_cookie + 1) << kDroppedBitCount) - 1
-                                          : INT64_MAX;
+  const auto found = std::find_if(
+      intermediate_cookies_.rbegin(), intermediate_cookies_.rend(), [&](const auto& cookie) {
+        return cookie.directory == directory && cookie.narrow_cookie == start_cookie;
+      });
+  if (found != intermediate_cookies_.rend()) {
+    return found->wide_cookie;
+  }
+  if (start_cookie <= kLastDotCookie) {
+    return start_cookie;
+  }
+  return start_cookie < kMaxNarrowCookie ? ((start_cookie + 1) << kDroppedBitCount) - 1 : INT64_MAX;
 }
 
-void narrow_cookies(std::vector<DirectoryEntry>& entries, uint64_t start_cookie) {
-  for (DirectoryEntry& entry : entries) {
-    entry.next_cookie = narrow_cookie(entry.next_cookie);
-  }
+void NarrowCookieTable::narrow_cookies(OpenDirectory directory,
+                                       std::vector<DirectoryEntry>& entries,
+                                       uint64_t start_cookie) {
   auto entry = entries.begin();
-  for (; entries.end() - entry > 1 && entry->next_cookie == std::next(entry)->next_cookie;
+  for (; entries.end() - entry > 1 &&
+         narrow_cookie(entry->next_cookie) == narrow_cookie(std::next(entry)->next_cookie);
        ++entry) {
+    if (start_cookie + 1 < narrow_cookie(entry->next_cookie)) {
+      if (intermediate_cookies_.size() == kMaxIntermediateCookieCount) {
+        intermediate_cookies_.erase(intermediate_cookies_.begin());
+      }
+      intermediate_cookies_.push_back({directory, ++start_cookie, entry->next_cookie});
+    }
     entry->next_cookie = start_cookie;
+  }
+  for (DirectoryEntry& later_entry : std::span(entry, entries.end())) {
+    later_entry.next_cookie = narrow_cookie(later_entry.next_cookie);
   }
   entries.erase(std::ranges::adjacent_find(entry, entries.end(), {}, &DirectoryEntry::next_cookie),
                 entries.end());

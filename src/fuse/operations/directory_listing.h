@@ -11,13 +11,30 @@ namespace rollfs {
 // cookies: the upper bits of those of the filesystem.
 inline constexpr uint64_t kMaxNarrowCookie = INT32_MAX;
 
-// Returns the cookie that continues after every entry with `narrow_cookie`.
-uint64_t widen_cookie(uint64_t narrow_cookie);
+// Names can have the same narrow cookie. All but the last of those get an *intermediate* cookie: an
+// unused one before theirs, which this table maps to the exact position. Without that record, as
+// after a restart, it continues at the first of those names.
+class NarrowCookieTable {
+ public:
+  using OpenDirectory = std::pair<InodeId, uint64_t>;  // With the file handle.
 
-// Narrows the cookies of `entries`, which follow the narrow `start_cookie`. Entries with the same
-// narrow cookie must reach the program in one call, which is certain only at the start of a reply.
-// So this removes the entries from the first later collision on.
-void narrow_cookies(std::vector<DirectoryEntry>& entries, uint64_t start_cookie);
+  // Returns the cookie of the filesystem that continues the listing at the narrow `start_cookie`.
+  uint64_t widen_cookie(OpenDirectory directory, uint64_t start_cookie);
+  // Narrows the cookies of `entries`, which follow `start_cookie`. Names with the same narrow
+  // cookie reach the program in one call if they start the reply and its buffer has room for them.
+  // So this removes the entries from the first later collision on.
+  void narrow_cookies(OpenDirectory directory, std::vector<DirectoryEntry>& entries,
+                      uint64_t start_cookie);
+
+ private:
+  struct IntermediateCookie {
+    OpenDirectory directory;
+    uint64_t narrow_cookie = 0;
+    uint64_t wide_cookie = 0;
+  };
+
+  std::vector<IntermediateCookie> intermediate_cookies_;  // The most recent ones, oldest first.
+};
 
 // Returns a number of entries that cannot fit in `max_size` bytes.
 size_t get_excess_entry_count(size_t max_size, bool is_plus);

@@ -1,7 +1,6 @@
 #include <dirent.h>
 
 #include "fuse/caller/i386_calls.h"
-#include "fuse/operations/directory_listing.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {
@@ -14,9 +13,10 @@ Task<Result<Reply>> Operations::read_directory(Request& request) {
   const TimePoint start_time = loop_.get_time();
   const bool is_plus = request.header.opcode == FUSE_READDIRPLUS;
   const bool is_narrow = input.offset <= kMaxNarrowCookie && has_32_bit_words(request.header.pid);
+  const uint64_t cookie =
+      is_narrow ? narrow_cookies_.widen_cookie({id, input.fh}, input.offset) : input.offset;
   std::vector<DirectoryEntry> entries = CO_TRY(
-      co_await filesystem_.read_directory(id, is_narrow ? widen_cookie(input.offset) : input.offset,
-                                          get_excess_entry_count(input.size, is_plus)));
+      co_await filesystem_.read_directory(id, cookie, get_excess_entry_count(input.size, is_plus)));
   const auto may_cache_files = [&] {
     return metadata_cache_.may_cache_listing(request, get_entries_age(id, start_time));
   };
@@ -24,7 +24,7 @@ Task<Result<Reply>> Operations::read_directory(Request& request) {
                          co_await filesystem_.load_listed_files(id, entries.back().next_cookie) &&
                          may_cache_files();
   if (is_narrow) {
-    narrow_cookies(entries, input.offset);
+    narrow_cookies_.narrow_cookies({id, input.fh}, entries, input.offset);
   }
   metadata_cache_.record_listing(request.header.nodeid);
   co_return Reply{.data = {encode_directory_entries(entries, input.size, is_plus)},

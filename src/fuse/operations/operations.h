@@ -13,6 +13,7 @@
 #include "fuse/names/metadata_cache.h"
 #include "fuse/names/name_invalidator.h"
 #include "fuse/operations/access_time_updater.h"
+#include "fuse/operations/directory_listing.h"
 #include "fuse/operations/kernel_retries.h"
 #include "fuse/operations/link_retries.h"
 #include "fuse/operations/parent_lock_probe.h"
@@ -280,6 +281,7 @@ class Operations {
   KernelRetries retries_{loop_, filesystem_};
   LinkRetries link_retries_{loop_};
   ResolvedNames resolved_names_{loop_, table_};
+  NarrowCookieTable narrow_cookies_;
   AccessTimeUpdater access_times_;
   uint32_t substitute_count_ = 0;
   TimePoint deferral_suspension_end_;
