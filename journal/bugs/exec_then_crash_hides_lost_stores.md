@@ -8,7 +8,7 @@
 
 **Fix:** The recovery memory has that list, as a new kind of entry.
 
-**Still open:** `execve` does not wait for the rejoin as an exit does, so other nodes read the old content until then. No fix was built.
+`execve` now [waits for the rejoin](exec_hides_lost_stores.md).
 
 **Cost:** None.
 

@@ -109,11 +109,14 @@ Task<LostStoreSignaler::ScanResult> LostStoreSignaler::run_scan(Scanner& scanner
 }
 
 Task<bool> LostStoreSignaler::will_notice_close_error(uint32_t thread_id) {
-  const Result<bool> result = co_await run_with_timeout(
-      loop_, kCallInspectionTimeout, call_on_worker(workers_, [thread_id]() -> Result<bool> {
-        return is_in_close_or_failing(thread_id);
-      }));
+  const Result<bool> result =
+      co_await run_with_timeout(loop_, kCallInspectionTimeout, inspect_close(thread_id));
   co_return result.value_or(false);
+}
+
+Task<Result<bool>> LostStoreSignaler::inspect_close(uint32_t thread_id) {
+  return call_on_worker(
+      workers_, [thread_id]() -> Result<bool> { return is_in_close_or_failing(thread_id); });
 }
 
 // The mappings precede the threads, because a process can begin a munmap() meanwhile.

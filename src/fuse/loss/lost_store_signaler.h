@@ -43,6 +43,8 @@ class LostStoreSignaler {
   Task<ScanResult> find_writers(RecordNumber inode_number);
   // True if the sender of an unanswered FLUSH is seen to get its error, or to fail anyway.
   Task<bool> will_notice_close_error(uint32_t thread_id);
+  // The same without a timeout. For execve(), it ends only after the reply to the FLUSH.
+  Task<Result<bool>> inspect_close(uint32_t thread_id);
   // A signal counts as ScanResult::has_notified_process until clear_signal().
   void record_signal(RecordNumber inode_number) { signaled_numbers_.insert(inode_number); }
   void clear_signal(RecordNumber inode_number) { signaled_numbers_.erase(inode_number); }

@@ -7,6 +7,7 @@
 #include "fs/filesystem.h"
 #include "fuse/loss/loss_reports.h"
 #include "fuse/loss/lost_store_signaler.h"
+#include "fuse/loss/mapping_scanner.h"
 #include "fuse/names/inode_table.h"
 #include "fuse/protocol/request.h"
 
@@ -23,7 +24,10 @@ class StoreErrors {
   };
 
   StoreErrors(EventLoop& loop, WorkerThreads& workers, InodeTable& table, dev_t device_number)
-      : loop_(loop), table_(table), signaler_(loop, workers, device_number) {}
+      : loop_(loop),
+        table_(table),
+        signaler_(loop, workers, device_number),
+        scanner_(workers, device_number) {}
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   void detach_filesystem();
@@ -74,7 +78,8 @@ class StoreErrors {
   Task<LostStoreSignaler::ScanResult> find_writers(InodeId id) {
     return signaler_.find_writers(id.number);
   }
-  // Precedes the error reply to a FLUSH of a file with has_lost_mapped_stores().
+  // Precedes the error reply to a FLUSH of a file with has_lost_mapped_stores(). Can wait for
+  // the rejoin if the caller discards that error.
   Task<> record_failed_close(KernelInodeId inode, uint64_t file_handle, uint32_t thread_id);
   // For RELEASE. The loss is unnoticed if the callers of all failed FLUSHes can have missed it.
   void record_release(KernelInodeId inode, uint64_t file_handle);
@@ -84,7 +89,7 @@ class StoreErrors {
   void record_unchecked_close(KernelInodeId inode, uint64_t file_handle);
   // Call it when a process is terminated for lost stores to `id`.
   void record_signal(InodeId id) { signaler_.record_signal(id.number); }
-  // Makes check_notification() wait for no rejoin.
+  // Makes check_notification() and record_failed_close() wait for no rejoin.
   void stop_waiting() { is_stopping_ = true; }
   // Call it when the kernel has forgotten `inode`. An unreported loss stays.
   void erase_inode(KernelInodeId inode);
@@ -160,6 +165,10 @@ class StoreErrors {
     std::optional<bool> is_noticed;  // As in `failed_closes_`.
   };
 
+  // Returns when reads of the file fail, unless any process still has a descriptor of it.
+  Task<> wait_for_last_close_record(KernelInodeId inode, uint64_t file_handle, uint32_t thread_id);
+  // Returns when record_unnoticed_loss() has taken effect, or after a timeout from the rejoin on.
+  Task<> wait_for_blocked_reads(InodeId id);
   void count_writers(KernelInodeId inode);
   // True if an FSYNC on this node has reported the last loss of `inode`.
   [[nodiscard]] bool has_local_report(KernelInodeId inode) const;
@@ -215,6 +224,7 @@ class StoreErrors {
   Release last_release_;
   bool is_stopping_ = false;
   LostStoreSignaler signaler_;
+  MappingScanner scanner_;
   LossReports reports_{table_};
   TaskScope filesystem_calls_{loop_};
 };

@@ -1,13 +1,18 @@
 // The part of StoreErrors that fails the readers of a file whose writer learns nothing of its loss.
 #include "base/log.h"
 #include "fs/shared_memory/shared_memory_formats.h"
+#include "fuse/caller/fatal_signal.h"
+#include "fuse/caller/process_status.h"
 #include "fuse/loss/store_errors.h"
 #include "fuse/protocol/file_handle.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+constexpr Duration kClosePollInterval = 50ms;
+constexpr Duration kDescriptorScanTimeout = 10s;
 // The lock of the inode can wait for an invalidation, and that for the caller's write-back.
 constexpr Duration kBlockingTimeout = 10s;
 
@@ -62,6 +67,10 @@ Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
   if (scan.has_descriptor && !has_unmapping_process && filesystem_ == nullptr) {
     co_return;
   }
+  co_await wait_for_blocked_reads(id);
+}
+
+Task<> StoreErrors::wait_for_blocked_reads(InodeId id) {
   for (Duration duration{0};
        unnoticed_losses_.contains(id) && duration < kBlockingTimeout && !is_stopping_;) {
     co_await sleep_for(loop_, kPollInterval);
@@ -72,7 +81,40 @@ Task<> StoreErrors::check_notification(InodeId id, bool has_failing_close) {
 Task<> StoreErrors::record_failed_close(KernelInodeId inode, uint64_t file_handle,
                                         uint32_t thread_id) {
   const bool is_noticed = co_await signaler_.will_notice_close_error(thread_id);
-  failed_closes_[{inode, file_handle}] |= is_noticed;
+  const bool has_notified_caller = failed_closes_[{inode, file_handle}] |= is_noticed;
+  if (!has_notified_caller && filesystem_ == nullptr &&
+      can_list_descriptors(static_cast<pid_t>(thread_id))) {
+    co_await wait_for_last_close_record(inode, file_handle, thread_id);
+  }
+}
+
+// Nothing waits for the RELEASE, so the job could succeed long before the rejoin marks its file.
+// Neither a close() nor a child with an inherited descriptor may wait, so a late result of either
+// inspection still ends the wait.
+Task<> StoreErrors::wait_for_last_close_record(KernelInodeId inode, uint64_t file_handle,
+                                               uint32_t thread_id) {
+  const InodeId id = table_.get_inode(inode).id;
+  std::optional<bool> has_descriptor;
+  TaskScope inspections(loop_);
+  inspections.spawn_inline(
+      then(signaler_.inspect_close(thread_id), [=, this](const Result<bool>& is_noticed) {
+        failed_closes_[{inode, file_handle}] |= is_noticed.value_or(false);
+        return Task<>();
+      }));
+  inspections.spawn_inline(then(scanner_.find_descriptor(id.number), [&](bool is_found) {
+    has_descriptor = is_found;
+    return Task<>();
+  }));
+  const TimePoint scan_deadline = loop_.get_time() + kDescriptorScanTimeout;
+  while (filesystem_ == nullptr || (!has_descriptor && loop_.get_time() < scan_deadline)) {
+    co_await sleep_for(loop_, kClosePollInterval);
+    if (has_descriptor == true || failed_closes_[{inode, file_handle}] || is_stopping_ ||
+        has_fatal_signal(static_cast<pid_t>(thread_id))) {
+      co_return;
+    }
+  }
+  record_unchecked_close(inode, file_handle);
+  co_await wait_for_blocked_reads(id);
 }
 
 // A child process discards the errors of its inherited descriptors, so only the RELEASE decides.
