@@ -7,6 +7,6 @@
 **Cause:** Each older `O_RDWR` descriptor that has not got the error counts as one that can have stored. No request shows that a descriptor was never mapped.
 
 **Fix:** None was built. The earlier fix stays, since its bug was a silent loss. Trusting the report to an older descriptor would bring that back if the second job had opened the file before the loss.
-A list of the processes that map the file at the loss could decide.
+A list of the processes that map the file at the loss cannot decide: without a lease, the `munmap` of a process with a descriptor returns before the loss, so that writer would pass for idle.
 
 **Test:** `known_issues/data/idle_exit_blocks_repaired_file.py`, an expected failure.

@@ -6,6 +6,16 @@
 
 **Cause:** The abort of the mount ends the wait, and no process is left to mark the file. Its write intent does not say whether a page was dirty.
 
-**Fix:** None was built. Failing the reads of every file with an abandoned intent would [deny confirmed data](lost_stores_readable_before_rejoin.md).
+**Fix:** None. An exit's status is fixed before it waits, so only the readers can get an error. But the node has no disk path from before the stores, so the disk has the same state
+as after an `fsync`, one load and a kill.
+
+**A failed attempt** failed the reads of each file with an abandoned intent. The scenario passed, with `EIO` for both jobs. But that `fsync`, load and kill then gave `EIO` for confirmed data, which breaks P1,
+and `lmdb_loses_commits` lost 60 rows. It was undone.
+
+| Not built | Why |
+|---|---|
+| A marker in `/run`, from which the next mount on that machine marks the file | The job has succeeded by then, and its consumers have read the old content. It would only shorten that time |
+| The fenced node sends its dirty files to a member | It needs a new message, and does not cover a node without a network |
+| A third process keeps the connection, and so the wait | The end of the service or `umount --force` ends it too, and until then each call on the mount hangs |
 
 **Test:** the expected failure of that name.

@@ -26,9 +26,12 @@ Format 1 now gets the mark from offset 0, in the flag that the offline repair al
 | Hold the exit with `ptrace` | The descriptors close before that hold, so a pipeline would already continue |
 
 **Still open:** the wait covers 256 dirty files of a node (`many_dirty_mappings_exit_early`), and no process that `/proc` hides or that the scan reaches after 2 s. Before Linux 6.16 no `munmap` waits.
-Members with release 1.3.0 or 1.2.1 ignore the mark of format 1.
+Only a blocked thread keeps a withheld page locked. Without the bound, a node with many dirty files would use up the tasks of its machine, and without the lock, mappings would use the stale page.
+A signal to the other jobs at the expiry would miss those that are exiting, and kill the rest in a pause of the disk that loses nothing. None of these was built.
+Members with release 1.3.0 or 1.2.1 ignore the mark of format 1, and [can erase it](old_member_erases_lost_stores_mark.md).
 
 **Cost:** Nothing while the node has a lease. Without one, a dirty file with a descriptor takes a second scan of `/proc`. While a job without a descriptor waits, so do
-`close` and `fsync` of that file on its node, also on a `soft` mount.
+`close` and `fsync` of that file on its node, also on a `soft` mount. An `fsync` sends its request, whose timeout is 30 s, only after the release of the page.
+After a loss of the disk path, it failed after 34 s in one run. A tester saw 56 s, which matches an eviction after 15 s and a scan that reaches its timeout of 10 s.
 
 **Test:** `regressions/mapping/lost_stores_readable_before_rejoin.py`, and `format_1_exit_hides_lost_stores.py`. `known_issues/data/waiting_exit_leaves_stale_page.py` is an expected failure.

@@ -16,4 +16,5 @@ beyond its limits, the earlier guess applies.
 **Cost.** Measured: writes through mappings take up to 4 times as long, and 14 times as long beside a remote `stat`
 every 2 ms. By count: one worker job per write-back, one READ per dropped dirty page, and up to 128 MiB.
 
-**Test.** `regressions/read_into_mapping_fails.py` and `read_into_dropped_page.py`.
+**Test.** `regressions/read_into_mapping_fails.py` and `read_into_dropped_page.py`. `known_issues/data/store_beside_mapped_read_fails_fsync.py` is an expected failure.
+The `EAGAIN` of an io_uring read beyond the limits has none: it did not occur after a write-back of 80 or 160 MiB, even with a reused submission entry.
