@@ -1,5 +1,6 @@
 #include "membership/lag_judge.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "membership/lag_meter.h"
@@ -118,6 +119,16 @@ TEST_F(LagJudgeTest, TwoLongFailuresDoNotEvictButThreeDo) {
   EXPECT_EQ(evictions_, Evictions());
   run_for(14s);
   EXPECT_EQ(evictions_, (Evictions{{3, EvictionCause::kSlowDisk}}));
+}
+
+// Expected failure: a known issue. HeartbeatWriter reads an overtaking heartbeat back before it
+// issues the next one, which the judge then observes 1.5 s later.
+TEST_F(LagJudgeTest, TwoFailuresWithOverlappingHeartbeatsDoNotEvict) {
+  for (const Duration period : {6000ms, 1500ms, 6000ms, 1500ms}) {
+    periods_[3] = period;
+    run_for(period);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evictions_, Evictions()), "evictions_");
 }
 
 TEST_F(LagJudgeTest, DemotesButKeepsAMemberThatItsOwnLoadSlows) {
