@@ -538,6 +538,7 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
         LockHistory& history = sizes_.get_lock_history(inode);
         history.last_write_size =
             request.ends_call ? 0 : request.get_argument<fuse_write_in>().size;
+        history.last_write_thread_id = request.header.pid;
         history.next_append_offset =
             request.may_append() ? std::optional(get_extended_size(request, reply)) : std::nullopt;
       }

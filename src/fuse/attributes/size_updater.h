@@ -29,6 +29,7 @@ struct LockHistory {
   std::optional<uint64_t> next_append_offset;
   // Of the last successful WRITE of a program. 0 without one, or if that has ended its call.
   std::optional<uint32_t> last_write_size;
+  uint32_t last_write_thread_id = 0;  // Of that WRITE. 0 if it is unknown.
   // The rest is about the last request.
   uint32_t thread_id = 0;
   bool is_truncation = false;

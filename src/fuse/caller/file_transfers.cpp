@@ -2,6 +2,7 @@
 
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -9,6 +10,7 @@
 #include <map>
 #include <utility>
 
+#include "base/units.h"
 #include "fuse/caller/file_identity.h"
 #include "fuse/caller/process_memory.h"
 #include "fuse/caller/thread_status.h"
@@ -137,6 +139,28 @@ uint64_t FileTransfer::get_size() const {
 
 bool FileTransfer::contains(const BlockedTransfer& request) const {
   return request.offset >= offset && request.offset - offset + request.size <= get_size();
+}
+
+// A request has one entry for each page of each buffer (fuse_get_user_pages()).
+std::vector<uint64_t> FileTransfer::list_request_sizes(uint64_t size, size_t max_pages) const {
+  const uint64_t page_size = ::getpagesize();
+  std::vector<uint64_t> sizes;
+  uint64_t free_entry_count = 0;
+  for (const iovec& buffer : buffers) {
+    uint64_t page_offset = reinterpret_cast<uintptr_t>(buffer.iov_base) % page_size;
+    for (uint64_t rest = std::min<uint64_t>(buffer.iov_len, size); rest > 0; page_offset = 0) {
+      if (free_entry_count == 0) {
+        sizes.push_back(0);
+        free_entry_count = max_pages;
+      }
+      const uint64_t part_size = std::min(rest, (free_entry_count * page_size) - page_offset);
+      free_entry_count -= divide_rounding_up(page_offset + part_size, page_size);
+      sizes.back() += part_size;
+      rest -= part_size;
+      size -= part_size;
+    }
+  }
+  return sizes;
 }
 
 bool FileTransfer::is_append(bool has_append_mode) const {

@@ -29,6 +29,8 @@ struct BlockedTransfer {
 struct FileTransfer {
   [[nodiscard]] uint64_t get_size() const;
   [[nodiscard]] bool contains(const BlockedTransfer& request) const;
+  // Returns the sizes of the requests into which the kernel splits the first `size` bytes.
+  [[nodiscard]] std::vector<uint64_t> list_request_sizes(uint64_t size, size_t max_pages) const;
   // For a write. `has_append_mode` is true if the descriptor has O_APPEND.
   [[nodiscard]] bool is_append(bool has_append_mode) const;
 

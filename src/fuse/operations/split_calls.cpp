@@ -40,6 +40,31 @@ std::optional<FileRange> get_transfer_range(const Request& request) {
   return std::nullopt;
 }
 
+uint64_t get_call_size(const FileTransfer& transfer) {
+  const uint64_t max_size = INT_MAX / ::getpagesize() * ::getpagesize();  // MAX_RW_COUNT
+  return std::min(transfer.get_size(), max_size);
+}
+
+// False if the WRITE `part` is known to be the first request of the append `transfer`.
+bool may_be_later_part(const FileTransfer& transfer, const BlockedTransfer& part,
+                       const LockHistory& history) {
+  // The position of a descriptor is the end of its last finished call.
+  if (transfer.offset == part.offset ||
+      (history.last_write_thread_id != 0 &&
+       std::cmp_not_equal(history.last_write_thread_id, part.thread_id)) ||
+      !history.may_continue_append(part.offset, part.size, transfer.buffers.size())) {
+    return false;
+  }
+  // check_kernel_limits() has ensured this number of pages.
+  const std::vector<uint64_t> sizes = transfer.list_request_sizes(
+      get_call_size(transfer), Filesystem::kMaxTransferSize / ::getpagesize());
+  const auto matches_history = [&](uint64_t previous_size, uint64_t size) {
+    return previous_size <= history.last_write_size.value_or(UINT32_MAX) && size == part.size;
+  };
+  return sizes.empty() || sizes.front() != part.size ||
+         std::ranges::adjacent_find(sizes, matches_history) != sizes.end();
+}
+
 }  // namespace
 
 void SplitCalls::observe_request(Request& request) {
@@ -141,14 +166,13 @@ Task<std::optional<uint64_t>> SplitCalls::find_call_size(InodeId id, const Reque
         is_write(request) &&
         transfer.is_append((request.get_argument<fuse_write_in>().flags & O_APPEND) != 0);
     return transfer.get_size() < part.size ||
-           (is_append ? history.may_continue_append(part.offset, part.size, transfer.buffers.size())
+           (is_append ? may_be_later_part(transfer, part, history)
                       : transfer.offset != part.offset);
   });
   if (transfers.size() != 1) {
     co_return std::nullopt;
   }
-  const uint64_t max_size = INT_MAX / ::getpagesize() * ::getpagesize();  // MAX_RW_COUNT
-  co_return std::min(transfers.front().get_size(), max_size);
+  co_return get_call_size(transfers.front());
 }
 
 Task<Result<>> SplitCalls::begin_call(Filesystem& filesystem, InodeId id, Request& request) {

@@ -1,7 +1,7 @@
 """A vectored append of 8 MiB is atomic, also right after a small append of the same node.
 
-Each of the 128 buffers has 64 KiB, so the first request is full. The other node
-polls the size. --control omits the small append.
+Each of the 128 buffers has 64 KiB, so the first request is full. The small append has its own
+descriptor, so the position shows nothing. The other node polls the size. --control omits it.
 """
 
 import os
@@ -16,11 +16,12 @@ HEADER = b"" if "--control" in sys.argv else bytes(100)
 
 
 def append_records(path: str) -> None:
-    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    descriptor, header_descriptor = (os.open(path, os.O_WRONLY | os.O_APPEND) for _ in range(2))
     for _ in range(RECORD_COUNT):
-        os.write(descriptor, HEADER)
+        os.write(header_descriptor, HEADER)
         assert os.writev(descriptor, BUFFERS) == BODY_SIZE, "the write was short"
     os.close(descriptor)
+    os.close(header_descriptor)
 
 
 def main() -> int:
