@@ -1,4 +1,4 @@
-# A punch of part of a mapped page fails fsync
+# A punch of part of a mapped page failed fsync
 
 **Found by:** A model that read the documented limits and open faults. Another model reproduced it.
 
@@ -6,6 +6,10 @@
 
 **Cause:** The kernel discards the range after the reply, and the daemon cannot tell a load of that page from a store.
 
-**Fix:** None yet.
+**Fix:** A page at the edge of a hole is only zeroed in part, and stays dirty. So the daemon reports a possible loss only if such a page is written back before the flush that follows the punch.
 
-**Test:** `tests/scenarios/known_issues/records/partial_punch_fails_fsync.py`, an expected failure.
+A store to other bytes of that page during the punch still gives `EIO`, since the write-back cannot show whether the zeroed bytes had one too.
+
+**Cost:** One more flush after a punch during which such a page was read.
+
+**Test:** `partial_punch_fails_fsync.py` in `tests/scenarios/regressions/mapping`. `punch_discards_later_store.py` still requires the error for a lost store.

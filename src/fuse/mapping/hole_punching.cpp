@@ -3,7 +3,8 @@
 // After the reply, fuse_file_fallocate() removes the pages of the range without a write-back,
 // zeroes its parts of other pages, and does not exclude faults. So a READ of such a page waits
 // until the call has ended. But if the call waits for that page, the READ must be served first, and
-// a store to the page can then vanish.
+// a store to the page can then vanish. A page that is only partly zeroed stays dirty, so its
+// write-back shows whether it had a store.
 #include <linux/falloc.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -25,6 +26,10 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kScanTimeout = 5s;
 constexpr Duration kReaderTimeout = 500ms;
+
+bool has_overlap(FileRange first, FileRange second) {
+  return std::max(first.begin, second.begin) < std::min(first.end, second.end);
+}
 
 // After its call, the thread can wait for the same page in a fault.
 bool may_wait_in_hole_punch(uint32_t thread_id) {
@@ -71,8 +76,10 @@ void WritablePages::begin_hole_punch(File& file, const Request& request) {
   const uint64_t page_size = ::getpagesize();
   const FileRange pages{input.offset / page_size * page_size,
                         round_up(input.offset + input.length, page_size)};
+  const FileRange whole_pages{round_up(input.offset, page_size),
+                              (input.offset + input.length) / page_size * page_size};
   file.hole_punch = std::make_shared<HolePunch>(HolePunch{
-      pages, request.header.pid,
+      pages, whole_pages, request.header.pid,
       services_.workers.start_job([channel = services_.writer.get_channel(), inode = file.inode] {
         channel.wait_for_inode_lock(inode);
       })});
@@ -102,8 +109,7 @@ void WritablePages::detect_end_of_hole_punch(const Request& request) {
 }
 
 bool WritablePages::File::may_discard_pages(FileRange range) const {
-  return hole_punch && !hole_punch->end->is_finished() && range.begin < hole_punch->pages.end &&
-         hole_punch->pages.begin < range.end;
+  return hole_punch && !hole_punch->end->is_finished() && has_overlap(range, hole_punch->pages);
 }
 
 Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, uint32_t reader_id) {
@@ -140,7 +146,7 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
       co_await call_on_worker(services_.workers, std::bind_front(has_left_request, reader_id))) {
     co_return make_error(EAGAIN);
   }
-  if (is_running() && *may_store) {
+  if (is_running() && *may_store && has_overlap(range, punch->whole_pages)) {
     count_probe("fuse.punched_page_served");
     log_warning("a store to inode {} may be lost: thread {} read [{}, {}) during its hole punch",
                 id.number, reader_id, range.begin, range.end);
@@ -148,7 +154,19 @@ Task<Result<>> WritablePages::wait_for_hole_punch(File& file, FileRange range, u
     file.hole_punch.reset();
   }
   punch->has_served_page |= is_running();
+  punch->may_zero_stores |= is_running() && *may_store;
   co_return {};
+}
+
+void WritablePages::check_punched_pages(File& file, const Request& request) {
+  const auto input = request.get_argument<fuse_write_in>();
+  const FileRange range{input.offset, input.offset + input.size};
+  if (std::erase_if(file.punched_pages, std::bind_front(has_overlap, range)) > 0) {
+    const InodeId id = services_.table.get_inode(file.inode).id;
+    log_warning("a store to inode {} may be lost: [{}, {}) was changed during its hole punch",
+                id.number, range.begin, range.end);
+    services_.errors.record_possible_loss(id);
+  }
 }
 
 }  // namespace rollfs

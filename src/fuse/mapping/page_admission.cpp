@@ -434,6 +434,9 @@ void WritablePages::record_page_read(const Request& request, size_t size) {
     file.first_reader_id = request.header.pid;
     file.first_read_time = services_.loop.get_time();
   }
+  if (file.may_discard_pages(range) && file.hole_punch->may_zero_stores) {
+    file.punched_pages.push_back(range);
+  }
   if (size > 0) {
     file.data_end = std::max(file.data_end, range.begin + size);
   }

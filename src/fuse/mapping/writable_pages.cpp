@@ -170,6 +170,7 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
     services_.writer.discard_write_back(request);
     return;
   }
+  check_punched_pages(*file, request);
   // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
   if (is_watched ? file->data_end <= Filesystem::kMaxAtomicStoreSize : is_shared_memory(*file)) {
     start_flush(*file);  // Collects the other dirty pages for the same commit.
@@ -261,6 +262,7 @@ Task<> WritablePages::run_flush(FileReference file) {
   }
   file->state = PageState::kNone;
   file->data_end = 0;
+  file->punched_pages.clear();
   file->is_flushing = false;
   ++file->flush_count;
   update_transaction_state(file->inode);

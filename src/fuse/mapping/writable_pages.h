@@ -189,11 +189,13 @@ class WritablePages {
 
   // A hole punch that the filesystem has executed, and the kernel may not have yet.
   struct HolePunch {
-    FileRange pages;  // Those that it covers entirely.
+    FileRange pages;
+    FileRange whole_pages;  // Those that it covers entirely. Empty if `begin` is not below `end`.
     uint32_t thread_id = 0;
     std::shared_ptr<WorkerThreads::Job> end;  // Finishes after the call.
     std::vector<FileRange> refused_ranges;
     bool has_served_page = false;
+    bool may_zero_stores = false;  // A writable mapping can reach a served page.
   };
 
   // The callers that have opened a file with O_RDWR, or have read a page through such a descriptor.
@@ -230,6 +232,8 @@ class WritablePages {
     uint32_t first_reader_id = 0;  // The thread that got the first page since the last flush.
     TimePoint first_read_time;
     std::shared_ptr<HolePunch> hole_punch;
+    // The pages that were served since the last flush while a hole punch could zero their stores.
+    std::vector<FileRange> punched_pages;
     WaitQueue changed;
   };
 
@@ -259,6 +263,8 @@ class WritablePages {
   void detect_end_of_hole_punch(const Request& request);
   // Returns when the page READ of `range` may be served. An error is its result.
   Task<Result<>> wait_for_hole_punch(File& file, FileRange range, uint32_t reader_id);
+  // Reports a possible loss if the write-back `request` has one of `file.punched_pages`.
+  void check_punched_pages(File& file, const Request& request);
 
   // store_ordering.cpp
   [[nodiscard]] bool is_shared_memory(const File& file) const;
