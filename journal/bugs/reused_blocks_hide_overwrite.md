@@ -8,7 +8,7 @@ incomplete.
 **Cause:** A truncation frees blocks that the next copy gets again.
 
 **Fix:** The checksum of [touched_program_gets_sigbus](touched_program_gets_sigbus.md). A file with the same size and
-blocks is still missed if it also has the same modification time or first MiB, which contains the build ID.
+blocks is still missed if it also has the same first MiB, which contains the build ID ([more](restored_time_hides_overwritten_program.md)).
 
 **Cost:** None further.
 

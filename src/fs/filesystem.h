@@ -244,7 +244,7 @@ struct ContentVersion {
   uint64_t layout_hash = 0;  // Of the size and the block numbers. Data is copy-on-write.
   // The same with all adjacent extents joined, so that adding checksums cannot change it.
   uint64_t joined_layout_hash = 0;
-  Timestamp modification_time;
+  Timestamp change_time;  // Unlike the modification time, no writer can restore it.
 };
 
 struct DirectoryLocation {

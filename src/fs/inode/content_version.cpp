@@ -44,7 +44,7 @@ Task<Result<ContentVersion>> compute_content_version(InodeCache& inodes, InodeId
   }
   const InodeFields& fields = inode->get_fields();
   co_return ContentVersion{hash_layout(fields.size, runs), hash_layout(fields.size, joined_runs),
-                           fields.modification_time};
+                           fields.change_time};
 }
 
 }  // namespace rollfs

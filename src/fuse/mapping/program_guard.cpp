@@ -53,7 +53,7 @@ Task<Result<bool>> ProgramGuard::has_same_layout(Filesystem& filesystem, KernelI
   }
   const ContentVersion version =
       CO_TRY(co_await filesystem.read_content_version(table_.get_inode(inode).id));
-  const Timestamp time = version.modification_time;
+  const Timestamp time = version.change_time;
   Program current{.layout_hash = static_cast<uint32_t>(version.layout_hash),
                   .time_hash = static_cast<uint32_t>(time.seconds) ^ time.nanoseconds,
                   .joined_layout_hash = static_cast<uint32_t>(version.joined_layout_hash)};
