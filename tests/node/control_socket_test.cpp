@@ -1,6 +1,7 @@
 // Uses a real socket, with the server on a thread of its own.
 #include "node/control/control_socket.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -191,6 +192,25 @@ TEST_F(ControlSocketTest, IgnoresListenerOfOtherUser) {
     EXPECT_OK(run_client([&] { return request_status(mountpoint_); }));
     EXPECT_EQ(get_error_code(open_control_listener(mountpoint_)), EADDRINUSE);
     server_.reset();
+  }
+}
+
+TEST_F(ControlSocketTest, ReportsTheEndOfTheDaemonAtEachByteOfItsResponse) {
+  server_.reset();
+  const FileDescriptor listener = open_control_listener(mountpoint_).value();
+  constexpr std::string_view kResponse = R"({"result":["text",12,true]})";
+  for (size_t size = 0; size < kResponse.size(); ++size) {
+    auto status = std::async(std::launch::async, [&] { return request_status(mountpoint_); });
+    for (pollfd event{listener.get(), POLLIN, 0};
+         status.wait_for(0s) != std::future_status::ready;) {
+      if (::poll(&event, 1, /*timeout=*/1) > 0) {
+        const FileDescriptor connection(::accept(listener.get(), nullptr, nullptr));
+        ::send(connection.get(), kResponse.data(), size, MSG_NOSIGNAL);
+      }
+    }
+    const Result<Json> result = status.get();
+    ASSERT_EQ(get_error_code(result), EPROTO);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("the daemon ended")) << size;
   }
 }
 

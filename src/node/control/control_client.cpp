@@ -101,11 +101,6 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
   const FileDescriptor socket = TRY(connect_to_daemon(mountpoint, timeout, connect));
   TRY(send_request(socket.get(), serialize_control_message(request)));
   const std::string text = TRY(receive_response(socket.get()));
-  if (text.empty()) {
-    return make_error(EPROTO,
-                      "the daemon ended before it responded, so the command may or may not have "
-                      "taken effect; its log says why");
-  }
   try {
     const Json response = Json::parse(text);
     if (response.contains("error_code")) {
@@ -120,6 +115,12 @@ Result<Json> exchange_messages(const std::filesystem::path& mountpoint, const Js
     }
     return response.at("result");
   } catch (const Json::exception& exception) {
+    if (const auto* error = dynamic_cast<const Json::parse_error*>(&exception);
+        error != nullptr && error->byte > text.size()) {
+      return make_error(EPROTO,
+                        "the daemon ended before it responded, so the command may or may not have "
+                        "taken effect; its log says why");
+    }
     return make_error(EPROTO, "invalid response of the daemon: {}", exception.what());
   }
 }
