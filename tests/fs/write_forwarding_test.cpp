@@ -1,4 +1,6 @@
 // Writes of a contended file that go to the master of its lock.
+#include <gtest/gtest-spi.h>
+
 #include "dlm/lock_table.h"
 #include "filesystem_fixture.h"
 #include "fs/forwarding/forwarding_codec.h"
@@ -256,6 +258,27 @@ TEST_P(WriteForwardingTest, DelayedWriteOfADeadSenderIsNotAppliedAfterItsLease) 
   get_node(sender).set_paused(false);
   finish_appends();
   expect_each_record_once();
+}
+
+// Expected failure: a known issue.
+TEST_P(WriteForwardingTest, DelayedWriteIsNotAppliedAfterTheDeathOfItsSender) {
+  open_shared_file();
+  start_appends(50);
+  finish_appends();
+  const size_t sender = senders_.front();
+  cluster_->set_links_blocked({sender}, {server_}, true);
+  calls_.emplace_back(get_node(sender), append_records(sender, 1));
+  cluster_->advance_clock(10ms);
+  calls_.clear();
+  get_node(sender).kill();
+  cluster_->advance_clock(100ms);
+  const auto read_size = [this] {
+    return require_value(get_node(server_).get_attributes(id_)).size;
+  };
+  const uint64_t size = read_size();
+  cluster_->set_links_blocked({sender}, {server_}, false);
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_size(), size), "read_size");
 }
 
 TEST_P(WriteForwardingTest, WriteThatWaitsForThePoolOfItsDeadSenderIsNotApplied) {

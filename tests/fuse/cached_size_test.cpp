@@ -1,6 +1,7 @@
 // Runs CachedSize against a model of the kernel, whose threads a seeded scheduler interleaves.
 #include "fuse/attributes/cached_size.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -36,6 +37,8 @@ class KernelModel {
   }
 
   [[nodiscard]] const std::set<SizeStep>& get_executed_steps() const { return executed_steps_; }
+  // True if only is_zeroing_harmless() has excused a zeroing.
+  [[nodiscard]] bool has_untracked_zeroing() const { return has_untracked_zeroing_; }
 
  private:
   static constexpr int kCallCount = 60;
@@ -78,13 +81,15 @@ class KernelModel {
     }
   }
 
-  void check_invariants() const {
+  void check_invariants() {
     const SizeBounds bounds = state_.get_bounds();
     ASSERT_TRUE(bounds.contains(kernel_size_))
         << kernel_size_ << " is outside [" << bounds.min << ", " << bounds.max << "]";
     for (const Thread& thread : threads_) {
-      ASSERT_TRUE(!thread.is_zeroing || is_zeroing_harmless(thread) ||
-                  state_.may_zero_data(thread.size + 1));
+      if (thread.is_zeroing && !state_.may_zero_data(thread.size + 1)) {
+        ASSERT_TRUE(is_zeroing_harmless(thread));
+        has_untracked_zeroing_ = true;
+      }
     }
   }
 
@@ -410,6 +415,7 @@ class KernelModel {
   CachedSize::LockedRequest last_request_ = kOther;
   bool has_lease_ = true;
   bool must_fail_read_ = false;
+  bool has_untracked_zeroing_ = false;
 
   uint64_t kernel_size_ = kInitialSize;
   uint64_t version_ = 0;
@@ -428,6 +434,17 @@ TEST(CachedSizeTest, TracksTheKernelAndReachesItsGoalsInRandomSchedules) {
     steps.insert(model.get_executed_steps().begin(), model.get_executed_steps().end());
   }
   EXPECT_EQ(steps.size(), 7);
+}
+
+// Expected failure: a known issue.
+TEST(CachedSizeTest, TracksTheZeroingOfARefetchDuringATruncation) {
+  bool has_untracked_zeroing = false;
+  for (uint64_t seed = 1; seed <= 2000 && !has_untracked_zeroing; ++seed) {
+    KernelModel model(seed);
+    model.run();
+    has_untracked_zeroing = model.has_untracked_zeroing();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_untracked_zeroing), "has_untracked_zeroing");
 }
 
 TEST(CachedSizeTest, ScratchFileNeedsNoStep) {

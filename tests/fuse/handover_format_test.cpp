@@ -10,6 +10,7 @@
 #include <future>
 
 #include "daemon/upgrade/handover_protocol.h"
+#include "fuse/caller/process_lineage.h"
 #include "fuse/handover_samples.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
@@ -187,6 +188,50 @@ TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
     expect_section(snapshot.bytes, tag, hex);
   }
   EXPECT_EQ(get_error_code(device_.second.receive_message(0s)), ETIMEDOUT);
+}
+
+TEST_F(SessionStateTest, SavesTheOptionalSectionsThatItRestored) {
+  constexpr auto kSections = std::to_array<std::pair<std::string_view, std::string_view>>({
+      // One file: inode, and the counts of write-only, writable and executing descriptors.
+      {"fuse.descriptor_counts", "01000000 0200000000000000 01000000 01000000 01000000"},
+      {"fuse.immutable_files", "01000000 0200000000000000"},
+      // No program has a layout, and one has a data version.
+      {"fuse.running_programs", "00000000"},
+      {"fuse.program_versions", "01000000 0200000000000000 07000000"},
+      {"fuse.watched_pages",
+       // One mapped file: record number, inode.
+       "01000000 0700000000000000 0200000000000000"
+       // One monitored file: inode, three flags, and one process with its count of read bytes.
+       "01000000 0200000000000000 01 00 01 01000000 3a300000 0010000000000000"
+       // The last page number, the tick, and no watched file.
+       "0500000000000000 0600000000000000 00000000"},
+  });
+  SnapshotWriter sample(kFormat);
+  for (const auto& [tag, hex] : kSections) {
+    write_sample_section(sample, tag, hex);
+  }
+  ASSERT_OK(restore_session(encode_sample_session_state(std::move(sample))));
+  SnapshotWriter writer(kFormat);
+  ASSERT_OK(session_->save_state(writer));
+  const Snapshot snapshot = writer.take_snapshot().value();
+  for (const auto& [tag, hex] : kSections) {
+    SCOPED_TRACE(tag);
+    expect_section(snapshot.bytes, tag, hex);
+  }
+}
+
+// The content of the section "fuse.process_lineage": each process with its parent.
+TEST(HandoverFormatTest, EncodesAndDecodesProcessLineage) {
+  constexpr std::string_view kLineage = "02000000 0a000000 00000000 14000000 0a000000";
+  RecoveryRecord record;
+  ProcessLineage lineage(record);
+  SnapshotReader reader(kBaseHandoverFormat, {parse_hex(kLineage)});
+  lineage.restore_state(reader);
+  ASSERT_OK(reader.check_complete());
+  EXPECT_THAT(lineage.list_ancestors(20), testing::ElementsAre(10));
+  SnapshotWriter writer(kBaseHandoverFormat);
+  lineage.save_state(writer);
+  expect_bytes(writer.take_snapshot()->bytes, kLineage);
 }
 
 TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {

@@ -53,14 +53,19 @@ inline constexpr auto kSessionSections =
          "00000000"},
     });
 
-inline Bytes encode_sample_session_state() {
-  SnapshotWriter writer(kFirstSectionedFormat);
+inline void write_sample_section(SnapshotWriter& writer, std::string_view tag,
+                                 std::string_view hex) {
+  writer.write_section({tag, SectionKind::kMandatory}, [&] {
+    for (const std::byte value : parse_hex(hex)) {
+      writer.write(value);
+    }
+  });
+}
+
+inline Bytes encode_sample_session_state(
+    SnapshotWriter writer = SnapshotWriter(kFirstSectionedFormat)) {
   for (const auto& [tag, hex] : kSessionSections) {
-    writer.write_section({tag, SectionKind::kMandatory}, [&] {
-      for (const std::byte value : parse_hex(hex)) {
-        writer.write(value);
-      }
-    });
+    write_sample_section(writer, tag, hex);
   }
   return writer.take_snapshot()->bytes;
 }

@@ -209,6 +209,12 @@ TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
   const WireSummary among_new_nodes = summarize_wire_records(records);
   EXPECT_GT(among_new_nodes.peer_bytes.size(), among_old_nodes.peer_bytes.size());
   EXPECT_EQ(among_new_nodes.peer_bytes.find("after.exr"), std::string::npos);
+
+  // A node that joins after the finalize accepts only frames of protocol 1.3.
+  remount_node(0, new_);
+  exchange_files(2);
+  EXPECT_EQ(get_status(0).at("rejoin_count"), 0);
+  EXPECT_EQ(get_status(2).at("rejoin_count"), 1);
 }
 
 TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {

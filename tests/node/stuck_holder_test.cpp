@@ -242,6 +242,18 @@ TEST_F(StuckHolderTest, KeepsANodeWhoseInvalidationWaitsForACallThatWaitsForTheR
   EXPECT_EQ(describe_evictions(), "node3 stuck;");
 }
 
+// Expected failure: a known issue. The wait in the kernel does not follow the order of the locks.
+TEST_F(StuckHolderTest, EvictsTheRootOfACycleThatPassesThroughTheKernel) {
+  const LockName root_lock = make_lock_name(LockType::kRename, 9000);
+  hold_lock(kRoot, root_lock);
+  hold_lock(kIntermediate, kFirstLock, 0s);
+  delay_downconversions(kIntermediate,
+                        [=, this] { return run_under_lock(kIntermediate, root_lock); });
+  start_task(kRoot, run_under_lock(kRoot, kFirstLock));
+  ASSERT_TRUE(cluster_.wait_until([this] { return !describe_evictions().empty(); }, 30s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(describe_evictions(), "node3 deadlock;"), "node2");
+}
+
 TEST_F(StuckHolderTest, RepeatedRequestsAndShardMovesDoNotResetTheTime) {
   hold_lock(kRoot, kFirstLock);
   start_task(kWaiter, request_with_withdrawals(kFirstLock));

@@ -1,4 +1,6 @@
 // The log of format 2: commits, and replay after torn writes and damage.
+#include <gtest/gtest-spi.h>
+
 #include "base/block_hash.h"
 #include "sim_cluster/bad_sector_device.h"
 #include "wal/log_fixture.h"
@@ -501,6 +503,18 @@ TEST_P(MirroredLogTest, ReplayRestoresARetainedSectorThatHasNotChangedForAWholeR
   ASSERT_OK(run_task(
       replay_log(process_.get_environment(), *device_, superblock_, kSlot, LogScan::kTailWindow)));
   EXPECT_EQ(disk_.read_image(offset, GetParam()), expected);
+}
+
+// Expected failure: a known issue. No call is known to make such a transaction.
+TEST_P(MirroredLogTest, CommitsATransactionAboveHalfOfTheLog) {
+  const size_t sector_count = get_mirrored_ring_size(superblock_) / GetParam() * 11 / 10;
+  const std::string text(superblock_.get_payload_capacity(), 'x');
+  for (const SectorPtr& sector :
+       require_value(run_task(log_->load_sectors(get_sector_offset(0), sector_count)))) {
+    update_sector(sector, text);
+  }
+  const Result<> result = run_task(log_->commit());
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(result), "exceeds the log");
 }
 
 TEST_P(MirroredLogTest, LargeEntryWaitsUntilBothCopiesFit) {
