@@ -276,16 +276,20 @@ Task<> DirectoryMover::run_move(Move move) {
     move.names.insert(target);
     if (const NamePin* occupant = pins.find_pin(target).get();
         occupant == nullptr || occupant == &pin) {
-      const bool is_moved = co_await move_dentry(move, target);
+      const bool is_moved = co_await move_dentry(move, target, pin.path);
       if (pin.target == target) {
-        finish_move(pin.directory, target, is_moved);
+        finish_move(move.pin, target, is_moved);
         pin.target.reset();
       }
     } else if (occupant->target && pins.find_pin(*occupant->target) == move.pin) {
       count_probe("fuse.exchanged_directory_moved");
-      const Name temporary{target.parent, fmt::format(".rollfs-moving-{}", pin.directory.number)};
+      // The kernel can forget the new parent at any time, but not the one that has the dentry.
+      const Name temporary{occupant->target->parent,
+                           fmt::format(".rollfs-moving-{}", pin.directory.number)};
       pins.add_name(pin, temporary);
-      co_await move_dentry(move, temporary);
+      if (!co_await move_dentry(move, temporary, occupant->path)) {
+        std::erase_if(pin.names, [&](const Name& other) { return other != temporary; });
+      }
     } else {
       co_await sleep_until(check_deadline(move));
     }
@@ -293,7 +297,9 @@ Task<> DirectoryMover::run_move(Move move) {
   pin.move_finished.notify_all();
 }
 
-void DirectoryMover::finish_move(InodeId id, const Name& target, bool was_found) {
+void DirectoryMover::finish_move(const std::shared_ptr<NamePin>& pin, const Name& target,
+                                 bool was_found) {
+  const InodeId id = pin->directory;
   const Name* name = find_name(id);
   const bool is_moved = was_found && name != nullptr && name->text == target.text &&
                         (target.parent == 0 || name->parent == target.parent);
@@ -302,7 +308,7 @@ void DirectoryMover::finish_move(InodeId id, const Name& target, bool was_found)
   KernelInode& inode = dependencies_.table.get_inode(dependencies_.table.find_inode(id));
   if (!is_moved && inode.has_reference &&
       ++inode.metadata.failed_move_count < kMaxFailedMoveCount) {
-    watch_directory(id);
+    locator_->start_following(id, pin);  // The dentry still has its old name.
   } else {
     inode.metadata.failed_move_count = 0;
   }
@@ -310,11 +316,11 @@ void DirectoryMover::finish_move(InodeId id, const Name& target, bool was_found)
 
 // A lookup of a pinned name moves the dentry back if it follows the move. Only the calls from
 // before the pin can make one, so the repetitions end.
-Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
+Task<bool> DirectoryMover::move_dentry(Move& move, Name name, std::vector<DirectoryLocation> path) {
   NamePin& pin = *move.pin;
   const TimePoint retry_deadline = dependencies_.loop.get_time() + kRetryTimeout;
   while (true) {
-    const int error_code = co_await run_lookup(move, name);
+    const int error_code = co_await run_lookup(move, name, path);
     while (has_pending_lookup(pin, name)) {
       co_await sleep_until(check_deadline(move));
     }
@@ -325,17 +331,19 @@ Task<bool> DirectoryMover::move_dentry(Move& move, Name name) {
             std::ignore = channel.prune_inodes(std::array{inode});
           });
       co_await sleep_until(check_deadline(move));
-    } else if (error_code != 0 || !pin.may_have_moved_back) {
+    } else if (error_code != 0) {
+      co_return false;
+    } else if (!pin.may_have_moved_back) {
       std::erase_if(pin.names, [&](const Name& other) { return other != name; });
-      co_return error_code == 0;
+      co_return true;
     }
   }
 }
 
-Task<int> DirectoryMover::run_lookup(Move& move, Name name) {
+Task<int> DirectoryMover::run_lookup(Move& move, Name name, std::vector<DirectoryLocation> path) {
   NamePin& pin = *move.pin;
   WorkerArguments arguments;
-  for (const DirectoryLocation& location : pin.path) {
+  for (const DirectoryLocation& location : path) {
     arguments.path.push_back({location.parent.number, location.name});
   }
   arguments.path.back().name = name.text;

@@ -85,12 +85,13 @@ class DirectoryMover {
   Task<Result<>> start_move(std::shared_ptr<NamePin> pin);
   Task<> run_move(Move move);
   // A rename of an ancestor can make the lookup of `target` fail, or find another directory.
-  void finish_move(InodeId id, const Name& target, bool was_found);
-  Task<bool> move_dentry(Move& move, Name name);
+  void finish_move(const std::shared_ptr<NamePin>& pin, const Name& target, bool was_found);
+  // `path` leads from the root to an entry in the parent of `name`.
+  Task<bool> move_dentry(Move& move, Name name, std::vector<DirectoryLocation> path);
   // The job ends when it has passed the kernel's lock of each of `parents`.
   [[nodiscard]] std::shared_ptr<WorkerThreads::Job> start_lock_barrier(
       std::set<KernelInodeId> parents) const;
-  Task<int> run_lookup(Move& move, Name name);
+  Task<int> run_lookup(Move& move, Name name, std::vector<DirectoryLocation> path);
   // Lifts the pin of an overdue move. Returns the time of the next check.
   TimePoint check_deadline(Move& move) const;
   // Postpones `deadline` while a call from around `start_time` may hold a lock that the move needs.

@@ -62,6 +62,7 @@ void NamePins::lift_pin(NamePin& pin) {
 void NamePins::keep_until_moved(std::shared_ptr<NamePin> pin, NameView name) {
   pin->is_renamer_waiting = false;
   pin->local_move_time = loop_.get_time();
+  pin->local_name = {name.parent, std::string(name.text)};
   record_actual_name(pin->directory, name);
   local_moves_.spawn(wait_for_local_move(std::move(pin), name.parent));
 }
@@ -80,14 +81,19 @@ std::shared_ptr<NamePin> NamePins::find_pin(InodeId directory) const {
 }
 
 std::shared_ptr<NamePin> NamePins::find_pin(NameView name) const {
+  const auto get_rename_time = [&](const NamePin& pin) {
+    return name == pin.local_name ? pin.local_move_time : TimePoint::min();
+  };
+  const NamePin* found = nullptr;
   if (const auto parent = parents_.find(name.parent); parent != parents_.end()) {
     for (const auto& [number, pin] : parent->second.pins) {
-      if (std::count(pin->names.begin(), pin->names.end(), name) > 0) {
-        return find_pin(pin->directory);
+      if (std::count(pin->names.begin(), pin->names.end(), name) > 0 &&
+          (found == nullptr || get_rename_time(*pin) > get_rename_time(*found))) {
+        found = pin;
       }
     }
   }
-  return nullptr;
+  return found == nullptr ? nullptr : find_pin(found->directory);
 }
 
 Task<bool> NamePins::must_resolve(NamePin& pin, const Request& request, NameView name,
@@ -105,7 +111,8 @@ Task<bool> NamePins::must_resolve(NamePin& pin, const Request& request, NameView
   }
   // No DirectoryMover would repair a move back, so only a revalidation may get the old answer.
   if (start_time > pin.local_move_time) {
-    co_return !actual_pin && co_await inspect_caller(request) == CallPhase::kRevalidation;
+    co_return (!actual_pin || name == pin.local_name) &&
+        co_await inspect_caller(request) == CallPhase::kRevalidation;
   }
   pin.may_have_moved_back |= pin.names.back() != name && pin.lookup_name != name;
   co_return true;

@@ -22,6 +22,7 @@ struct NamePin {
   bool is_lifted = false;              // It gets no further name.
   bool is_renamer_waiting = false;     // The rename, if there is one, has not returned.
   TimePoint local_move_time = TimePoint::max();  // Of the reply to a local rename.
+  Name local_name;                               // The target of that rename.
   WaitQueue lifted;
 
   // The state of DirectoryMover.
@@ -61,7 +62,8 @@ class NamePins {
   // Call before the reply to a local rename, with which the kernel moves the dentry to `name`.
   void keep_until_moved(std::shared_ptr<NamePin> pin, NameView name);
 
-  // Both return null if there is none.
+  // Both return null if there is none. Among several pins of `name`, the second prefers that whose
+  // dentry a local rename has last moved there, and then the oldest.
   [[nodiscard]] std::shared_ptr<NamePin> find_pin(InodeId directory) const;
   [[nodiscard]] std::shared_ptr<NamePin> find_pin(NameView name) const;
   // True if the LOOKUP `request` of `name`, which `pin` has, must find that directory instead of
