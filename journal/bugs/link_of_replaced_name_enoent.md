@@ -20,3 +20,5 @@ for any other replacement, with a flag of `linkat`, and for an untraced caller.
 **Test:** `regressions/link_of_replaced_name_enoent.py`.
 
 On ext4, the same race of two local processes failed 131 of 52,617 calls. `do_linkat` locks nothing between its lookup of the source and `vfs_link`.
+
+**Expected failure:** `known_issues/names/contended_link_gives_enoent.py`, in which other local callers make the kernel fetch the link count of 0. `vfs_link` then sends no request.

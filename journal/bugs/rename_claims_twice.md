@@ -30,3 +30,6 @@ one name, successful renames in 3 s fell from about 540 to 410, partly because t
 **In 1.3.0:** The check of `RENAME_NOREPLACE` also runs without a wait, if the target is new to the kernel and its directory may have changed since the
 lookup of the source. For 60 s after another node has changed a directory with cached file names, such a rename is retried at its first new name, since the retry
 uses no cached name. Meanwhile, each first lookup of a name costs an inspection of `/proc`. Tests: `NoReplaceRaceTest`.
+
+**Expected failure:** `known_issues/names/evicted_noreplace_rename_gives_eexist.py`. The record of outdated names does not cover an eviction between the two lookups.
+Retrying each `RENAME_NOREPLACE` across a rejoin would use up the kernel's only retry, on the evidence of its stack, and was not built.

@@ -15,7 +15,7 @@ changes nothing. Refusing the rename while a notification waits was not built, s
 of the kernel.
 
 The notification remains for names in a removed directory, which nothing can reuse, and for a parent that the
-daemon cannot open: after `umount -l`, or without root and search permission. There the race remains.
+daemon cannot open, as without root and search permission. There the race remains (`known_issues/names/restricted_daemon_reused_name_breaks_getcwd.py`).
 
 **Cost:** By count: the name of a removed file that is in use goes 5 ms later, and costs one OPENDIR, three
 local LOOKUPs and one read of its inode. Before Linux 6.18 that holds for idle files too. A local `unlink`

@@ -13,3 +13,5 @@ gives `ESTALE` after two overlapping changes.
 **Cost:** None.
 
 **Test:** `uninspectable_changes_give_estale`.
+
+**Expected failure:** `known_issues/names/uninspectable_group_member_gets_estale.py`. The request has no supplementary groups, and the kernel checks at most twice.

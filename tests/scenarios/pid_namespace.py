@@ -10,13 +10,25 @@ from pathlib import Path
 from fault_cluster import BINARY, Cluster, read_file, run_rollfs
 
 
-@contextlib.contextmanager
-def mount_node(cluster: Cluster, is_traced: bool) -> Iterator[str]:
+def mount_node(cluster: Cluster, is_traced: bool) -> contextlib.AbstractContextManager[str]:
     """Yields the mountpoint of a new node, which has its own PID namespace unless `is_traced`."""
+    prefix = [] if is_traced else ["unshare", "--pid", "--fork", "--kill-child"]
+    return mount_with_prefix(cluster, prefix)
+
+
+def mount_restricted_node(
+    cluster: Cluster, is_privileged: bool
+) -> contextlib.AbstractContextManager[str]:
+    """Likewise. Unless `is_privileged`, the daemon cannot reach the files of other users."""
+    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-sys_ptrace"]
+    return mount_with_prefix(cluster, [] if is_privileged else prefix)
+
+
+@contextlib.contextmanager
+def mount_with_prefix(cluster: Cluster, prefix: list[str]) -> Iterator[str]:
     url = read_file(f"{cluster.directory}/logs/disk.log").split()[2].decode()
     mountpoint = f"{cluster.directory}/container"
     os.mkdir(mountpoint)
-    prefix = [] if is_traced else ["unshare", "--pid", "--fork", "--kill-child"]
     daemon = subprocess.Popen(
         [*prefix, BINARY, "mount", url, mountpoint, "--foreground"],
         stdout=subprocess.PIPE,

@@ -10,19 +10,24 @@ import errno
 import os
 import sys
 import time
+from collections.abc import Callable
 
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 NAME_CACHE_DURATION = 11
 
 
-def check_rename(cluster: Cluster, name: str) -> int:
+def check_rename(
+    cluster: Cluster, name: str, prepare_target: Callable[[str], None] | None = None
+) -> int:
     link, source, target = (cluster.get_path(0, f"job/{end}") for end in ("link", "new", name))
     os.mkdir(cluster.get_path(0, "job"))
     write_file(link, b"old")
     write_file(source, b"new")
     os.link(link, target)
     descriptor = os.open(target, os.O_PATH)
+    if prepare_target:
+        prepare_target(target)
     time.sleep(NAME_CACHE_DURATION)
     os.stat(link)
     os.unlink(cluster.get_path(1, "job/link"))
