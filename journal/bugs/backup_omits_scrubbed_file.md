@@ -1,17 +1,17 @@
-# No increment lists a file that a scrub has restored (open)
+# No increment copied a file that had become readable again
 
 **Found by:** An independent tester, a model.
 
 **Symptom:** A backup could not read a file with a damaged inode, and exited with 23. A scrub restored the inode. The next increment succeeded, and the copy still lacked the file.
+A medium error that ended by itself did the same. The new test also showed that a damaged inode in the top directory fails `snapshot diff`, after which the commands copied nothing.
 
-**Cause:** The restoration changes nothing in either snapshot. Neither does the end of a temporary read error.
+**Cause:** The restoration changes nothing in either snapshot, and the documented commands did not record that the copy was incomplete.
 
-**Fix:** The recipe now repeats the failed backup after a scrub, which covers both. The diff is unchanged, and no change of it was built.
-Raising the data version at the restoration would stop a program that runs from the file, which is a likely reason for its inode to be cached. Only regular files have that version,
-and a directory needs its whole tree listed. The change time cannot mark it, since every rename sets that. A mark of its own needs a new format.
+**Fix:** The commands for rsync and restic keep a marker of the last run's success. Without it, or if the diff fails, they copy everything.
 
-**Cost:** None.
+The diff is unchanged, since it cannot know what a backup has failed to read. Two cheaper ways were rejected. A comparison by size and time misses a new version that has kept both.
+A list of the failed paths would have to be parsed from messages, and to follow later renames.
 
-**Test:** `known_issues/repair/backup_omits_scrubbed_file.py`, an expected failure, which omits the repetition.
+**Cost:** While a file stays unreadable, each backup is a full one.
 
-**A temporary read error:** `known_issues/repair/backup_omits_file_after_read_error.py` shows the same omission after a medium error that ends by itself.
+**Test:** `regressions/backup/backup_omits_scrubbed_file.py` and `backup_omits_file_after_read_error.py`, which take the commands from the manual.
