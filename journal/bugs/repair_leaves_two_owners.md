@@ -14,3 +14,5 @@ guess the damaged one, and keeping the mark of the repair, which leaves no way t
 directories use up the reserve, and may then need a further repair in between. With preallocated files, stores do not commit atomically.
 
 **Test.** `RepairTest.LeavesVolumeMountableIfCopiesDoNotFit` and `UnwrittenExtentTest.IsNotWrittenInPlaceWhileBlocksMayHaveTwoOwners`.
+`known_issues/repair/full_repair_keeps_removed_space.py` is the expected failure for the cost. To free the blocks with one owner, a node would need a stored list of the others,
+which is a new format, and for which the full volume may have no room.
