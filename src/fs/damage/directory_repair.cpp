@@ -16,13 +16,39 @@ constexpr int kMaxRecountCount = 2;
 // One count can miss the directory of a name that moves. After this many, the name counts as lost.
 constexpr int kMaxIncompleteRecountCount = 15;
 
+using NameCounts = std::map<InodeId, uint32_t>;
+
+// Without a link for each name, the removal of the others would free the file.
+Task<Result<>> add_missing_links(const NamespaceServices& services, const NameCounter& counter,
+                                 InodeId id) {
+  const Result<LockedInode> inode = co_await services.inodes.lock(id, LockMode::kExclusive);
+  if (!inode) {
+    co_return inode.error().code == ESTALE ? Result<>() : require_damage(inode.error());
+  }
+  const Reservation reservation =
+      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  if (!(*inode)->is_directory() && (*inode)->get_fields().link_count > 0) {
+    log_warning("inode {} may have more names than links; raising its link count", id.number);
+    (*inode)->modify_fields().link_count += counter.get_name_count(id) - counter.get_link_count(id);
+    services.volume.kernel_cache.invalidate_attributes(id);
+  }
+  co_return {};
+}
+
 class DirectoryRebuilder {
  public:
-  DirectoryRebuilder(const NamespaceServices& services, NameCounter& counter, InodeId id)
-      : services_(services), volume_(services.volume), counter_(counter), id_(id) {}
+  // `confirmed_counts` has the names per inode that earlier counts have confirmed in the directory.
+  DirectoryRebuilder(const NamespaceServices& services, NameCounter& counter, InodeId id,
+                     NameCounts& confirmed_counts)
+      : services_(services),
+        volume_(services.volume),
+        counter_(counter),
+        id_(id),
+        confirmed_counts_(confirmed_counts) {}
 
   // Adds the entries that it keeps to the counter, which has those of all other directories.
-  Task<Result<>> rebuild_under_locks() {
+  // Returns false, and changes nothing, if an entry needs another count.
+  Task<Result<bool>> rebuild_under_locks(bool is_last_count) {
     // Moves the pending names to their buckets.
     const LockGuard names_guard = CO_TRY(
         co_await volume_.lock(LockType::kPendingNames, id_.number, LockMode::kProtectedRead));
@@ -47,7 +73,15 @@ class DirectoryRebuilder {
       CO_TRY(co_await salvage_unindexed_buckets());
     }
     if (!is_damaged_) {
-      co_return {};
+      co_return true;
+    }
+    confirm_kept_names();
+    if (!unconfirmed_inodes_.empty() && !is_last_count) {
+      co_return false;
+    }
+    // The new index lets any caller remove these names, and the repair can end at any later step.
+    for (const InodeId file : unconfirmed_inodes_) {
+      CO_TRY(co_await add_missing_links(services_, counter_, file));
     }
     CO_TRY(co_await replace_index());
     volume_.kernel_cache.invalidate_attributes(id_);
@@ -55,12 +89,7 @@ class DirectoryRebuilder {
     for (const RecordNumber number : dropped_buckets_) {
       CO_TRY(co_await erase_bucket(number));
     }
-    co_return {};
-  }
-
-  // Returns the inodes with a kept entry that the count could neither confirm nor refute.
-  [[nodiscard]] const std::set<InodeId>& get_unconfirmed_inodes() const {
-    return unconfirmed_inodes_;
+    co_return true;
   }
 
  private:
@@ -156,6 +185,7 @@ class DirectoryRebuilder {
     }
     for (const BucketEntry& entry : bucket.entries) {
       counter_.add_entry(entry.inode, S_ISDIR(entry.file_type));
+      ++kept_counts_[entry.inode];
       subdirectory_count_ += S_ISDIR(entry.file_type) ? 1 : 0;
     }
     if (bucket.number != 0) {
@@ -163,6 +193,16 @@ class DirectoryRebuilder {
     }
     kept_buckets_.emplace(first_key, std::move(bucket));
     return true;
+  }
+
+  void confirm_kept_names() {
+    for (const auto& [file, count] : kept_counts_) {
+      if (counter_.get_name_count(file) <= counter_.get_link_count(file)) {
+        confirmed_counts_[file] = count;
+      }
+    }
+    std::erase_if(unconfirmed_inodes_,
+                  [this](InodeId file) { return kept_counts_[file] <= confirmed_counts_[file]; });
   }
 
   [[nodiscard]] bool is_in_lost_range(const BucketEntry& entry) const {
@@ -296,6 +336,8 @@ class DirectoryRebuilder {
   Volume& volume_;
   NameCounter& counter_;
   InodeId id_;
+  NameCounts& confirmed_counts_;
+  NameCounts kept_counts_;
   LockedDirectory directory_;
   bool is_damaged_ = false;
   std::set<RecordNumber> indexed_buckets_;
@@ -303,21 +345,32 @@ class DirectoryRebuilder {
   std::vector<std::pair<uint64_t, uint64_t>> lost_ranges_;  // Of hash keys that the index has lost.
   std::map<uint64_t, KeptBucket> kept_buckets_;             // By the hash key of their first name.
   uint32_t subdirectory_count_ = 0;
-  std::set<InodeId> unconfirmed_inodes_;
+  std::set<InodeId> unconfirmed_inodes_;  // The count neither confirms nor refutes a kept entry.
 };
 
-// Returns DirectoryRebuilder::get_unconfirmed_inodes().
-Task<Result<std::set<InodeId>>> rebuild_index(const NamespaceServices& services,
-                                              NameCounter& counter, InodeId id) {
-  DirectoryRebuilder rebuilder(services, counter, id);
-  const Result<> result = co_await rebuilder.rebuild_under_locks();
-  // The release makes the kernel forget the lost names.
-  services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
-  // A directory that has been removed since its repair began can have left unnamed files.
-  if (!result && result.error().code != ESTALE) {
-    co_return Failure(result.error());
+// Leaves the count on which the new index is based in `counter`.
+Task<Result<>> rebuild_index(const NamespaceServices& services, DamageMonitor& monitor, InodeId id,
+                             std::optional<NameCounter>& counter, const bool& is_cancelled) {
+  NameCounts confirmed_counts;
+  for (int recount_count = 0;; ++recount_count) {
+    counter.emplace(services, id);
+    CO_TRY(co_await counter->scan_records(is_cancelled));
+    CO_TRY(co_await counter->count_names(is_cancelled));
+    CO_TRY(co_await monitor.begin_repair(id));
+    DirectoryRebuilder rebuilder(services, *counter, id, confirmed_counts);
+    const Result<bool> is_rebuilt =
+        co_await rebuilder.rebuild_under_locks(recount_count == kMaxRecountCount);
+    // The release makes the kernel forget the lost names.
+    services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
+    // A directory that has been removed since its repair began can have left unnamed files.
+    if (!is_rebuilt && is_rebuilt.error().code != ESTALE) {
+      co_return Failure(is_rebuilt.error());
+    }
+    if (is_rebuilt.value_or(true)) {
+      co_return {};
+    }
+    count_probe("fs.names_recounted");
   }
-  co_return rebuilder.get_unconfirmed_inodes();
 }
 
 // Returns the unfinished repairs whose directories are intact, and lists the damaged directories.
@@ -331,23 +384,6 @@ Task<Result<std::set<InodeId>>> list_repaired_directories(DamageMonitor& monitor
   co_return repaired_directories;
 }
 
-// Without a link for each name, the removal of the others would free the file.
-Task<Result<>> add_missing_links(const NamespaceServices& services, const NameCounter& counter,
-                                 InodeId id) {
-  const Result<LockedInode> inode = co_await services.inodes.lock(id, LockMode::kExclusive);
-  if (!inode) {
-    co_return inode.error().code == ESTALE ? Result<>() : require_damage(inode.error());
-  }
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-  if (!(*inode)->is_directory() && (*inode)->get_fields().link_count > 0) {
-    log_warning("inode {} may have more names than links; raising its link count", id.number);
-    (*inode)->modify_fields().link_count += counter.get_name_count(id) - counter.get_link_count(id);
-    services.volume.kernel_cache.invalidate_attributes(id);
-  }
-  co_return {};
-}
-
 }  // namespace
 
 Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
@@ -356,11 +392,8 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
     co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
   }
   ParentSets parents;  // Of the candidates that have needed another count.
-  std::optional<NameCounter> counter(std::in_place, services, id);
-  CO_TRY(co_await counter->scan_records(is_cancelled));
-  CO_TRY(co_await counter->count_names(is_cancelled));
-  CO_TRY(co_await monitor.begin_repair(id));
-  std::set<InodeId> unconfirmed = CO_TRY(co_await rebuild_index(services, *counter, id));
+  std::optional<NameCounter> counter;
+  CO_TRY(co_await rebuild_index(services, monitor, id, counter, is_cancelled));
   const bool is_never_cancelled = false;
   CO_TRY(co_await counter->count_names(is_never_cancelled));
   CO_TRY(co_await counter->find_changed_links(is_cancelled));  // Follows the last counted name.
@@ -383,9 +416,6 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
     repaired_directories = CO_TRY(co_await list_repaired_directories(monitor, *counter));
     candidates = CO_TRY(co_await recover_names(services, *counter, std::move(candidates),
                                                repaired_directories, is_last_count));
-    std::erase_if(unconfirmed, [&](InodeId file) {
-      return counter->get_name_count(file) <= counter->get_link_count(file);
-    });
     if (is_last_count) {
       for (const InodeId file : std::set(candidates)) {
         const uint32_t unproven_count =
@@ -398,11 +428,8 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
           candidates.erase(file);
         }
       }
-      for (const InodeId file : std::exchange(unconfirmed, {})) {
-        CO_TRY(co_await add_missing_links(services, *counter, file));
-      }
     }
-    if (candidates.empty() && unconfirmed.empty()) {
+    if (candidates.empty()) {
       break;
     }
     count_probe("fs.names_recounted");

@@ -8,7 +8,7 @@ namespace rollfs {
 // Gives the directory, if it is damaged, a new index over its readable buckets. The replaced
 // records leak. Then names every inode of the volume that lacks a name: see recover_names(). The
 // directory stays in the list of `monitor` until that has succeeded. Reads all records and
-// directories, up to three times if files change meanwhile, and may be repeated after an
+// directories, several times if files change meanwhile, and may be repeated after an
 // interruption. Fails with ECANCELED once `is_cancelled` is true.
 Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
                                  InodeId id, const bool& is_cancelled);
