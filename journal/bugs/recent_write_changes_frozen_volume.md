@@ -1,11 +1,14 @@
-# A large write just before a freeze changes the frozen volume
+# Deferred accounting changed a frozen volume
 
-**Found by:** a tester (a model), in the fix that pauses background work during a freeze. 1.3.0 has it too.
+**Found by:** A tester, a model.
 
-**Symptom:** After a write of 4 MiB, a node commits 0.3 s after `freeze` has returned, and checkpoints at 1.2 s. `quota list` during a freeze commits too.
+**Symptom:** The disk changed during a freeze that followed a large write, and during a `quota list`.
 
-**Cause:** From reading only: the maintenance of `SpaceManager` and `QuotaManager::answer_collection()` take no permit of the `BackgroundGate`.
+**Cause:** The maintenance of the space pools runs some time after the write. A node also merges its usage into the quota table only periodically, or when another node collects it.
 
-**Fix:** None was attempted.
+**Fix:** Once the background changes are suspended, a freezing node merges its usage and returns its pools to the groups, so neither has work left. It prefetches no quota grant until the thaw.
+A permit of the `BackgroundGate` for both was rejected: the running calls of other nodes, for which the freeze waits, can need a merge or a return.
 
-**Test:** the expected failure of that name; `--quota` shows the second trigger.
+**Cost:** Each freeze empties the pools of all nodes, as a full volume does, and the first changes after the thaw refill them. Nothing changes outside a freeze.
+
+**Test:** `regressions/backup/recent_write_changes_frozen_volume.py` and `quota_list_changes_frozen_volume.py`.

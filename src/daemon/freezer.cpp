@@ -221,6 +221,8 @@ Task<Result<>> Freezer::flush_filesystem() {
     co_return {};
   }
   CO_TRY(co_await node_.run_with_filesystem(&ClusterFilesystem::suspend_background_changes));
+  CO_TRY(co_await node_.flush_data());
+  CO_TRY(co_await node_.run_with_filesystem(&ClusterFilesystem::flush_accounting));
   co_return co_await node_.flush_data();
 }
 

@@ -194,6 +194,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_await cleaner_.try_flush_entries();  // A listing of the snapshots would move them later.
     co_return {};
   }
+  Task<Result<>> flush_accounting() override {
+    co_await quotas_.merge_own_usage();  // Can claim a record.
+    co_await space_.wait_for_pool_return();
+    co_return {};
+  }
   void resume_background_changes() override { volume_.background_gate.open(); }
 
   Task<Result<>> commit_deferred_writes() override {

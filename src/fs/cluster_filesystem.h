@@ -95,6 +95,9 @@ class ClusterFilesystem : public Filesystem {
   // Returns when the running steps of the background changes have ended, and starts no others until
   // resume_background_changes() or stop(). A call that needs space may wait for those changes.
   virtual Task<Result<>> suspend_background_changes() = 0;
+  // Follows that call. Finishes the deferred accounting of quotas and space, which calls can wait
+  // for, and which therefore cannot be suspended.
+  virtual Task<Result<>> flush_accounting() = 0;
   virtual void resume_background_changes() = 0;
 
   // Commits the deferred changes, and removes their write intents.

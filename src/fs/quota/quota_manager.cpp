@@ -453,15 +453,18 @@ Task<Result<>> QuotaManager::answer_collection(const Collection& collection) {
     co_await merge_until_successful(ledger_.list_unlocked_accounts());
     co_return {};
   }
-  std::vector<QuotaKey> keys = ledger_.list_accounts();
   if (collection.lock == QuotaLock::kUsage) {
-    std::erase_if(keys, [this](QuotaKey key) { return !ledger_.needs_merge(key); });
+    co_await merge_own_usage();
+    co_return {};
   }
-  co_await merge_until_successful(std::move(keys));
-  if (collection.lock == QuotaLock::kChanges) {
-    CO_TRY(co_await volume_.log.checkpoint());
-  }
-  co_return {};
+  co_await merge_until_successful(ledger_.list_accounts());
+  co_return co_await volume_.log.checkpoint();
+}
+
+Task<> QuotaManager::merge_own_usage() {
+  std::vector<QuotaKey> keys = ledger_.list_accounts();
+  std::erase_if(keys, [this](QuotaKey key) { return !ledger_.needs_merge(key); });
+  return merge_until_successful(std::move(keys));
 }
 
 // A call with a reservation can be waiting for a lock of the refused one, so the wait is limited.
@@ -583,7 +586,7 @@ Task<> QuotaManager::run_maintenance() {
           std::max(kMinMergePeriod, kMergePeriodPerMember * std::ssize(volume_.view->members));
     }
     QuotaLedger::Work work = ledger_.collect_work(ends_period);
-    if (ends_period) {
+    if (ends_period && !volume_.background_gate.is_closed()) {
       std::ranges::copy(choose_prefetched_grants(volume_.locks, ledger_, fetched_keys),
                         std::back_inserter(work.keys_to_lock));
     }

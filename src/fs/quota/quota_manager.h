@@ -53,6 +53,8 @@ class QuotaManager : private LockHooks {
   // Applies a change that affects no limit but that of `key`. Returns once every node enforces it.
   Task<Result<>> change_limit(QuotaKey key, LimitsChange change_limits);
 
+  // Leaves collect_usage() nothing to write on this node until the next change.
+  Task<> merge_own_usage();
   // Has every running node merge its usage.
   Task<Result<>> collect_usage() { return run_collection(usage_collection_); }
   // Also has them count the changes that have canceled each other, and write their inodes home.

@@ -167,6 +167,15 @@ Task<Result<>> SpaceManager::return_surplus_blocks() {
   co_return {};
 }
 
+Task<> SpaceManager::wait_for_pool_return() {
+  is_return_requested_ = true;
+  request_maintenance();
+  while (is_return_requested_) {
+    co_await return_started_.wait();
+  }
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();  // Held during the return.
+}
+
 Task<Result<>> SpaceManager::stop() {
   co_await trimmer_.stop();
   // Maintenance holds the mutex while ranges are in transit between a pool and a group.
@@ -810,6 +819,7 @@ Task<Result<>> SpaceManager::balance_pools() {
   const Mutex::Guard refill_guard = co_await refill_mutex_.lock();
   const LockGuard space_guard = CO_TRY(co_await lock_space(LockMode::kProtectedRead));
   if (std::exchange(is_return_requested_, false)) {
+    return_started_.notify_all();
     is_in_demand_ = {};
     co_return co_await return_all();
   }

@@ -44,6 +44,9 @@ class SpaceManager : private LockHooks {
   void begin_stop();
   // Returns the blocks of a large removal to the groups. Other operations can run meanwhile.
   Task<Result<>> return_surplus_blocks();
+  // Has the maintenance return all unused space to the groups, which leaves it no work until the
+  // next change. The caller may be cancelled.
+  Task<> wait_for_pool_return();
   // Ends the background work and returns all unused space to the groups.
   Task<Result<>> stop();
 
@@ -207,7 +210,7 @@ class SpaceManager : private LockHooks {
   uint64_t block_batch_size_;
   uint64_t record_batch_size_;
   std::array<bool, 2> is_in_demand_{};  // By UnitKind: the pool was used since its last refill.
-  bool is_return_requested_ = false;    // The pools are to make room in the slot table.
+  bool is_return_requested_ = false;    // The maintenance is to empty the pools.
   bool holds_space_lock_ = false;
   bool holds_group_reserve_ = false;  // The pool may contain blocks that kGrowth must not use.
   TimePoint full_hint_expiry_ = TimePoint::min();
@@ -227,6 +230,7 @@ class SpaceManager : private LockHooks {
   std::optional<TimePoint> hold_deadline_;
   WaitQueue changes_resumed_;
   WaitQueue maintenance_wakeup_;
+  WaitQueue return_started_;
   TimePoint publication_time_;
   WaitQueue publication_advanced_;
   Trimmer trimmer_{volume_, table_};

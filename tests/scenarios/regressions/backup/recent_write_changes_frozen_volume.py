@@ -1,7 +1,6 @@
 """No log, slot table or allocation group changes during a freeze that follows a large write.
 
---control lets the volume idle for 4 s before the freeze. --quota does so too, and runs
-`quota list` during the freeze.
+--control lets the volume idle for 4 s before the freeze.
 """
 
 import os
@@ -13,8 +12,8 @@ from fault_cluster import MIB, ControlledCluster, exit_with_verdict, run_rollfs,
 from regressions.backup.background_work_changes_frozen_volume import read_volume
 
 
-def main() -> int:
-    has_quota = "--quota" in sys.argv
+def run_scenario(has_quota: bool) -> int:
+    """With `has_quota`, the volume also idles, and `quota list` runs during the freeze."""
     with ControlledCluster(2, "128M") as cluster:
         root = cluster.get_path(0)
         os.mkdir(f"{root}/tree")
@@ -35,4 +34,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: run_scenario(has_quota=False))
