@@ -4,12 +4,12 @@
 
 **Symptom:** With a freeze every 4 s, a repair of 25 s had not finished after 100 s. Its directory gives `EIO` meanwhile.
 
-**Cause:** A scrub holds one permit of the `BackgroundGate` for its whole pass, so a freeze ends the pass. The counts of a directory's repair are not part of the stored progress.
+**Cause:** A scrub held one permit of the `BackgroundGate` for its whole pass, so a freeze ended the pass. The counts of a directory's repair are not part of the stored progress.
 
-From reading, a cancellation after the index is rebuilt also drops the files whose link count may be too low, as a stop or a crash does.
+**Fix:** Each step of a scrub takes its own permit, and the counts yield theirs between two batches. A freeze thus pauses the pass, and the thaw continues it.
 
-**Fix:** A freeze waits for a running repair of a directory, and no other begins until the thaw. A stop or a crash can still drop those files.
+The first fix made a freeze wait for the repair. A tester, a model, noted that a long repair then blocked all writers for the timeout, and failed the freeze.
 
-**Cost:** During such a repair, a freeze holds up all changes until the repair ends, or fails at its timeout. To pause the counts instead, each worker of the pass would need a permit per step. That has not been tried.
+**Cost:** A freeze waits for one batch of records or directories, or for the changes of the repair.
 
-**Test:** `tests/scenarios/regressions/damage/freeze_restarts_repair.py`.
+**Test:** `tests/scenarios/regressions/damage/freeze_restarts_repair.py` and `long_repair_fails_freeze.py`.

@@ -1,6 +1,9 @@
 // Suspends the changes that no call waits for, such as the reclaim of orphans, during a freeze.
 #pragma once
 
+#include <functional>
+
+#include "base/scope_exit.h"
 #include "runtime/sync.h"
 
 namespace rollfs {
@@ -29,6 +32,16 @@ class BackgroundGate {
       co_await state_changed_.wait();
     }
     co_return try_acquire_permit();
+  }
+
+  // For the holder of one permit, between two steps and without such a lock. Gives the permit up
+  // while the gate is closed or `is_blocked` returns true, whose end needs notify_change().
+  Task<> yield_permit(std::function<bool()> is_blocked = [] { return false; }) {
+    Releaser()(this);
+    const ScopeExit restore_permit([this] { ++permit_count_; });
+    while (is_closed_ || is_blocked()) {
+      co_await state_changed_.wait();
+    }
   }
 
   // Returns when no permit remains.

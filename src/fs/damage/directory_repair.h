@@ -9,7 +9,8 @@ namespace rollfs {
 // records leak. Then names every inode of the volume that lacks a name: see recover_names(). The
 // directory stays in the list of `monitor` until that has succeeded. Reads all records and
 // directories, several times if files change meanwhile, and may be repeated after an
-// interruption. Fails with ECANCELED once `is_cancelled` is true.
+// interruption. Fails with ECANCELED once `is_cancelled` is true. The caller holds one permit of
+// the BackgroundGate, which the counts yield during a freeze.
 Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
                                  InodeId id, const bool& is_cancelled);
 

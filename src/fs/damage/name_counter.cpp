@@ -35,9 +35,11 @@ Task<Result<>> NameCounter::find_changed_links(const bool& is_cancelled) {
 Task<Result<>> NameCounter::visit_records(const bool& is_cancelled,
                                           void (NameCounter::*visit_record)(RecordNumber,
                                                                             const Metadata&)) {
+  co_await services_.volume.background_gate.yield_permit();
   CO_TRY(co_await services_.quotas.collect_changes());
   HomeRecordScanner scanner(services_.volume);
   for (RecordNumber first = 0; first < get_record_end(superblock_);) {
+    co_await services_.volume.background_gate.yield_permit();
     if (is_cancelled) {
       co_return make_error(ECANCELED);
     }
@@ -110,6 +112,7 @@ void NameCounter::add_entry(InodeId id, bool is_directory) {
 
 Task<Result<>> NameCounter::count_names(const bool& is_cancelled) {
   while (!pending_directories_.empty()) {
+    co_await services_.volume.background_gate.yield_permit();
     if (is_cancelled) {
       co_return make_error(ECANCELED);
     }

@@ -17,7 +17,7 @@ using ParentSets = std::map<InodeId, std::set<InodeId>>;
 class NameCounter {
  public:
   // The caller adds the entries of `rebuilt_directory`, if it passes one. The long steps fail with
-  // ECANCELED once `is_cancelled` is true.
+  // ECANCELED once `is_cancelled` is true, and yield the caller's permit of the BackgroundGate.
   NameCounter(const NamespaceServices& services, InodeId rebuilt_directory = {})
       : services_(services), rebuilt_directory_(rebuilt_directory) {}
 

@@ -25,6 +25,7 @@ bool is_persistent_failure(const Error& error) {
 }  // namespace
 
 Task<Result<>> ScrubPass::check_volume() {
+  BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   if (state_.options.repairs) {
     CO_TRY(co_await finish_repairs());
   }
@@ -35,6 +36,7 @@ Task<Result<>> ScrubPass::check_volume() {
                                            *cause));
     }
   }
+  change.reset();
   for (const auto& [number, key] : state_.cursors) {
     resumed_inodes_.insert(number);
   }
@@ -114,6 +116,7 @@ Task<Result<RecordNumber>> ScrubPass::take_next_inode() {
 }
 
 Task<Result<>> ScrubPass::read_next_batch() {
+  BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   state_.next_record = batch_end_;
   const Superblock& superblock = volume_.superblock;
   if (batch_end_ % (superblock.records_per_group * HomeRecordScanner::kGroupBatchSize) == 0) {
@@ -136,6 +139,7 @@ Task<Result<>> ScrubPass::read_next_batch() {
                                          batch.read_status.error()));
   }
   batch_end_ = batch.end;
+  change.reset();
   co_return co_await limit_rate(batch.read_size);
 }
 
@@ -156,6 +160,7 @@ Task<Result<>> ScrubPass::record_group_failure(GroupIndex group, const Error& ca
 }
 
 Task<Result<PartCheck>> ScrubPass::check_part(InodePart part) {
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   PartCheck check = CO_TRY(co_await check_inode_part(volume_, part));
   if (check.damage) {
     check = CO_TRY(co_await confirm_inode_part(services_, part));
@@ -224,15 +229,15 @@ Task<Result<>> ScrubPass::handle_damaged_inode(InodeId parent, BucketEntry entry
 
 // The state lets any member finish the repair, also one of release 1.3.0.
 Task<Result<>> ScrubPass::repair_directory(InodeId id) {
-  const Mutex::Guard guard = co_await repair_mutex_.lock();
+  co_await volume_.background_gate.yield_permit([this] { return is_repairing_directory_; });
   if (state_.repaired_directory.number != 0 && state_.repaired_directory != id) {
     co_return make_error(ECANCELED);  // The next pass finishes the other repair first.
   }
-  if (volume_.background_gate.is_closed()) {
-    co_return make_error(ECANCELED);  // The freeze would have to wait for the whole repair.
-  }
   is_repairing_directory_ = true;
-  const ScopeExit end_repair([this] { is_repairing_directory_ = false; });
+  const ScopeExit end_repair([this] {
+    is_repairing_directory_ = false;
+    volume_.background_gate.notify_change();
+  });
   state_.repaired_directory = id;
   CO_TRY(co_await save_state_());
   const Result<> result = co_await rebuild_directory(services_, monitor_, id, is_stopping_);

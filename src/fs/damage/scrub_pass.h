@@ -8,7 +8,8 @@
 namespace rollfs {
 
 // Checks the inodes in the order of their records, several at a time. At every suspension, another
-// pass could continue from get_state().
+// pass could continue from get_state(). Each step that can write holds a permit of the
+// BackgroundGate, so a freeze pauses the pass.
 class ScrubPass {
  public:
   // `save_state` makes get_state() durable.
@@ -23,7 +24,6 @@ class ScrubPass {
   // Returns at the end of the volume, or with ECANCELED soon after request_stop().
   Task<Result<>> check_volume();
   void request_stop();
-  [[nodiscard]] bool is_repairing_directory() const { return is_repairing_directory_; }
   [[nodiscard]] const ScrubState& get_state() const { return state_; }
 
  private:
@@ -54,7 +54,6 @@ class ScrubPass {
   HomeRecordScanner scanner_{volume_};
   RecordNumber batch_end_ = state_.next_record;
   Mutex queue_mutex_;
-  Mutex repair_mutex_;
   TimePoint next_read_time_ = TimePoint::min();
   bool is_repairing_directory_ = false;
   bool is_stopping_ = false;

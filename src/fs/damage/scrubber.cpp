@@ -132,8 +132,7 @@ Task<Result<>> Scrubber::run_own_scrub() {
     return state.phase == ScrubPhase::kRunning && state.runner.incarnation <= view.epoch &&
            view.find_member(state.runner) == nullptr;
   };
-  // Every scrub stores its progress, so a freeze ends the pass, and the next one continues it.
-  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
+  BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   ScrubState state = CO_TRY(co_await read_state());
   is_cancellable_ = false;
   const ScopeExit permit_cancellation([this] { is_cancellable_ = true; });
@@ -152,6 +151,7 @@ Task<Result<>> Scrubber::run_own_scrub() {
   if (state.next_record == 0) {
     CO_TRY(co_await prepare_first_pass());
   }
+  change.reset();
   ScrubPass pass(services_, monitor_, std::move(state),
                  [this] { return save_progress(ScrubPhase::kRunning); });
   co_return co_await run_pass(pass);
@@ -174,16 +174,16 @@ Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {
   TaskScope scope(volume_.get_loop());
   scope.spawn(store_result(pass.check_volume(), result, worker_wakeup_));
   Result<> save_result;
-  // The stored progress lacks the counts of a directory's repair, so a freeze waits for that.
-  while (!result && save_result && !is_stopped_ &&
-         (!volume_.background_gate.is_closed() || pass.is_repairing_directory())) {
+  while (!result && save_result && !is_stopped_) {
     co_await worker_wakeup_.wait_until(volume_.get_loop().get_time() + kSaveInterval);
+    const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
     save_result = co_await save_progress(ScrubPhase::kRunning);
   }
   pass.request_stop();
   co_await scope.join();
   CO_TRY(std::move(save_result));
   CO_TRY(std::move(*result));
+  const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   if (const Superblock& superblock = volume_.superblock; superblock.has_unverified_data &&
                                                          !superblock.is_converting &&
                                                          pass.get_state().unverified_size == 0) {
