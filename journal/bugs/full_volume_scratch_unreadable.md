@@ -15,4 +15,4 @@ to pass a reservation on.
 
 **Cost.** Scratch writes commit for 60 s after a recall.
 
-**Test.** The scenario.
+**Test.** The scenario. `known_issues/recovery/fenced_scratch_unreadable_on_full_volume.py` is an expected failure for a node that is paused while the volume fills.

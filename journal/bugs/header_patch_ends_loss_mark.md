@@ -15,4 +15,5 @@ its file.
 
 **Test:** `tests/scenarios/regressions/recovery/header_patch_ends_loss_mark.py`.
 
-**Expected failure:** `known_issues/data/overwrite_of_lost_file_fails_close.py` shows that cost.
+**Expected failure:** `known_issues/data/overwrite_of_lost_file_fails_close.py` shows that cost. The disk has the same content whether the failed node had deferred one more byte or
+a GiB, so no overwrite is known to cover the loss. That would need an upper bound in the write intent, which is a new disk format.

@@ -18,7 +18,9 @@ of the inode lock until the last part. A wrong size only delays other calls: eac
 
 **Open:**
 
-- The death of the node or a snapshot can separate the parts. One commit would need a log entry of up to 2 GiB, or extents that a replay can discard, which is a new disk format. It was not tried.
+- The death of the node or a snapshot can separate the parts. One commit would need a log entry of up to 2 GiB, or extents that a replay can discard, which is a new disk format.
+  Discarding parts would also lose confirmed data. If a part fails, `fuse_direct_io()` returns the size of the earlier ones: after the kill of its node, a `write` of 64 MiB returned 10,485,712, and the file had one part more.
+  The survivors cannot tell whether the caller has got that result. Only a daemon that copied the whole buffer from `/proc` and committed it before its first reply could be atomic, and a killed or shortened call would then write more than it reports.
 - The size of an io_uring or uninspectable call is unknown. A guess would keep the lock for as long as a program reads in steps of 1 MiB.
 - 256 short `iovec` segments fill a request of any size from 256 bytes. Only an inspection of nearly every request would find them.
 - A caller that gets no CPU for 2 s between two parts loses the lock. So does [a call of over 5 s](large_write_evicts_healthy_node.md).

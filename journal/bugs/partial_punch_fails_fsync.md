@@ -13,3 +13,4 @@ A store to other bytes of that page during the punch still gives `EIO`, since th
 **Cost:** One more flush after a punch during which such a page was read.
 
 **Test:** `partial_punch_fails_fsync.py` in `tests/scenarios/regressions/mapping`. `punch_discards_later_store.py` still requires the error for a lost store.
+`known_issues/records/store_beside_punch_fails_fsync.py` is an expected failure.

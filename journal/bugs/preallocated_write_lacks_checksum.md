@@ -14,6 +14,7 @@ exactly no free block, so such a write now counts as one on a full volume. And f
 
 **What remains.** Some ranges have no such leaves, and depend on the reserve as before: those of release 1.3.0, that last call, and single calls above 4 GiB. For those, one TiB would write 1.3 GiB
 of nodes, and keep them in memory. So can a leaf that scattered writes or snapshots have filled earlier. An overwrite of data from format 1 on a full volume adds no checksum either.
+A volume that 1.3.0 has filled has no block for those nodes, so only the rejected `ENOSPC` could help there. On others, a walk over all files could add them in advance; it was not built.
 
 **Cost.** One block per 3 MiB, and per file above about 230 KiB, which the writes would take anyway. Three alternating runs on a busy machine, with a disk latency of 500 us:
 

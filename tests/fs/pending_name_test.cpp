@@ -1,5 +1,6 @@
 // The names of scratch files, which stay with their creator instead of entering a bucket.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include "format/slot.h"
 #include "fs/directory/name_value.h"
@@ -51,6 +52,34 @@ class PendingNameTest : public SeededFilesystemTest {
     const InodeId file = create_pending_name();
     require_value(get_node(1).synchronize_file(kRootInode));
     return file;
+  }
+
+  // Returns the offsets of the table, the header and the record that lead to the names of node 1.
+  std::vector<uint64_t> kill_name_owner() {
+    cluster_->advance_clock(10s);  // Ends with a checkpoint.
+    const SlotIndex slot = get_node(1).get_status().id->slot;
+    get_node(1).kill();
+    const Superblock& superblock = cluster_->get_superblock();
+    std::vector offsets{superblock.get_slot_table_offset(slot),
+                        superblock.get_slot_header_offset(slot)};
+    const Metadata table = require_value(
+        decode_metadata(cluster_->get_disk().read_image(offsets.front(), superblock.sector_size),
+                        superblock.volume_id, offsets.front()));
+    for (const SlotEntry& entry : require_value(decode_slot_sector(table, superblock))) {
+      if (entry.kind == SlotEntryKind::kPendingNames) {
+        offsets.push_back(superblock.get_record_offset(entry.number));
+      }
+    }
+    return offsets;
+  }
+
+  void run_offline_repair() {
+    ASSERT_OK(cluster_->stop_all_nodes());
+    SimulatedProcess& process = cluster_->get_tool_process();
+    const auto device = cluster_->get_disk().open_device(process);
+    ASSERT_OK(cluster_->get_simulator().run_task(
+        process, repair_volume(process.get_environment(), *device)));
+    ASSERT_OK(cluster_->start_all_nodes());
   }
 
   Result<InodeId> find_file(size_t index, const std::string& name = "file") {
@@ -392,24 +421,27 @@ TEST_P(RecordReservePendingNameTest, ListingSplitsABucketRepeatedlyWithoutAFreeI
 // Odd seeds damage the header of the slot, and even ones its table.
 TEST_P(PendingNameTest, ReplayRestoresEachDamagedSectorThatLeadsToTheName) {
   const InodeId file = create_committed_name();
-  cluster_->advance_clock(10s);  // Ends with a checkpoint.
-  const SlotIndex slot = get_node(1).get_status().id->slot;
-  get_node(1).kill();
-  const Superblock& superblock = cluster_->get_superblock();
-  std::vector offsets{superblock.get_slot_table_offset(slot),
-                      superblock.get_slot_header_offset(slot)};
-  const Metadata table = require_value(
-      decode_metadata(cluster_->get_disk().read_image(offsets.front(), superblock.sector_size),
-                      superblock.volume_id, offsets.front()));
-  for (const SlotEntry& entry : require_value(decode_slot_sector(table, superblock))) {
-    if (entry.kind == SlotEntryKind::kPendingNames) {
-      offsets.push_back(superblock.get_record_offset(entry.number));
-    }
-  }
+  const std::vector<uint64_t> offsets = kill_name_owner();
   cluster_->get_disk().write_image(offsets.at(GetParam() % 3) + 40, as_bytes("damaged!"));
   ASSERT_OK(cluster_->wait_until_stable());
   EXPECT_EQ(require_value(find_file(2)), file);
   EXPECT_THAT(require_value(get_node(3).list_directory("/shared")), testing::ElementsAre("file"));
+}
+
+// Expected failure: a known issue. Only an offline repair ends the error.
+TEST_P(PendingNameTest, NameSurvivesDamageBetweenTheReplayAndTheAdoption) {
+  create_committed_name();
+  const uint64_t offset = kill_name_owner().back() + 40;
+  for (const size_t recovery_count : {1, 0}) {
+    ASSERT_TRUE(cluster_->get_simulator().run_until(
+        [&] { return get_node(0).get_status().view->recoveries.size() == recovery_count; }, 30s));
+  }
+  cluster_->get_disk().write_image(offset, as_bytes("damaged!"));
+  ASSERT_OK(cluster_->wait_until_stable());
+  EXPECT_NE(get_error_code(find_file(2)), ENOENT);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(get_node(3).list_directory("/shared")), "list_directory");
+
+  run_offline_repair();
 }
 
 TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
@@ -428,12 +460,7 @@ TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
   EXPECT_EQ(get_error_code(get_node(3).list_directory("/shared")), kErrorCorrupt);
   EXPECT_OK(get_node(3).write_file("/other", "data"));
 
-  ASSERT_OK(cluster_->stop_all_nodes());
-  SimulatedProcess& process = cluster_->get_tool_process();
-  const auto device = cluster_->get_disk().open_device(process);
-  ASSERT_OK(cluster_->get_simulator().run_task(process,
-                                               repair_volume(process.get_environment(), *device)));
-  ASSERT_OK(cluster_->start_all_nodes());
+  run_offline_repair();
   EXPECT_EQ(require_value(find_file(2)), file);
 }
 

@@ -5,6 +5,7 @@ import ctypes
 import mmap
 import multiprocessing
 import os
+from collections.abc import Callable
 
 from fault_cluster import Cluster, exit_with_verdict, get_time, write_file
 from shared_mapping import libc, map_file, unmap_file
@@ -18,12 +19,12 @@ def repeat_load(mapping: ctypes.Array) -> None:
         pass
 
 
-def main() -> int:
+def main(use_mapping: Callable[[ctypes.Array], None] = repeat_load) -> int:
     with Cluster(1) as cluster:
         write_file(cluster.get_path(0, "table"), b"x" * mmap.PAGESIZE)
         descriptor = os.open(cluster.get_path(0, "table"), os.O_RDWR)
         mapping = map_file(descriptor, mmap.PAGESIZE)
-        reader = multiprocessing.Process(target=repeat_load, args=(mapping,), daemon=True)
+        reader = multiprocessing.Process(target=use_mapping, args=(mapping,), daemon=True)
         reader.start()
         deadline, actual = get_time() + DURATION, 0
         while actual == 0 and get_time() < deadline:
