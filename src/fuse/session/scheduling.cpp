@@ -178,7 +178,7 @@ Task<> KernelSession::monitor_lease() {
   while (true) {
     const TimePoint expiry = backend_->get_lease_expiry();
     const TimePoint now = loop_.get_time();
-    if (now >= shared_state_.lease_expiry.load() + SizeInflater::kSupervisorDelay) {
+    if (now - SizeInflater::kSupervisorDelay >= shared_state_.lease_expiry.load()) {
       open_files_.get_size_inflater().assume_supervisor_inflation();
       if (now < expiry) {
         open_files_.get_size_inflater().handle_lease_renewal();
