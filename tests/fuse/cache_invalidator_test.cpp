@@ -13,7 +13,7 @@ TEST_F(CacheInvalidatorTest, DropsThePagesBehindAnUnansweredRead) {
   const PrivateMapping mapping(file, 4 * kMiB);
   ASSERT_EQ(mapping.read_byte(3 * kMiB), 'x');
   ASSERT_TRUE(mapping.is_page_cached(3 * kMiB));
-  auto load = start_blocked_call("read", [&] { return mapping.read_byte(0); });
+  auto load = start_blocked_call("read", [&] { return mapping.read_byte_in_child(0); });
   CacheInvalidator caches(get_channel(), get_shared_state().inodes_with_pages);
   caches.invalidate_pages();
   EXPECT_TRUE(wait_until([&] { return !mapping.is_page_cached(3 * kMiB); }));
