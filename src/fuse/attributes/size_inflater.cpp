@@ -80,14 +80,20 @@ Task<> SizeInflater::inflate_sizes(std::vector<KernelInodeId> inodes) {
   const TimePoint deadline = services_.loop.get_time() + kLockTimeout;
   size_t holder_count = 0;
   std::vector<Task<Result<>>> inflations;
+  std::vector<Task<Result<>>> late_inflations;
   for (const KernelInodeId inode : inodes) {
     std::shared_ptr<WorkerJob> holder;
     if (descriptors_.get_counts(inode).writable > 0 &&
         holder_count++ < get_max_running_count(WorkerJobKind::kHoldInodeLock)) {
       holder = services_.worker.start_job(WorkerJobKind::kHoldInodeLock, inode);
     }
-    inflations.push_back(inflate_size(inode, std::move(holder), deadline));
+    // These can wait for a page whose write-back is withheld.
+    const bool may_be_dirty =
+        services_.table.get_inode(inode).read_write_count > 0 && services_.pages.has_pages(inode);
+    (may_be_dirty ? late_inflations : inflations)
+        .push_back(inflate_size(inode, std::move(holder), deadline));
   }
+  std::ranges::move(late_inflations, std::back_inserter(inflations));
   std::ignore = co_await run_all(services_.loop, std::move(inflations), kMaxTaskCount);
 }
 

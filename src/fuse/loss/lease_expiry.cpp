@@ -125,15 +125,17 @@ Task<> WritablePages::supervise_withheld_page(FileReference file) {
 
 // Returns false if the invalidation of the pages that are not withheld is blocked.
 Task<bool> WritablePages::wait_for_other_pages(const File& file) const {
-  TimePoint deadline = services_.loop.get_time() + kPassTimeout;
+  Duration duration{0};  // Omits the time in which this process got no CPU.
   for (uint64_t count = file.write_back_count; services_.pages.has_unwithheld_pages(file.inode);) {
     if (std::exchange(count, file.write_back_count) != file.write_back_count ||
-        !services_.writer.is_writing(file.inode)) {
-      deadline = services_.loop.get_time() + kPassTimeout;
-    } else if (services_.loop.get_time() >= deadline) {
+        !services_.writer.is_writing(file.inode) ||
+        !services_.pages.have_passes_started(file.inode)) {
+      duration = 0s;
+    } else if (duration >= kPassTimeout) {
       co_return false;
     }
     co_await sleep_for(services_.loop, kPollInterval);
+    duration += kPollInterval;
   }
   co_return true;
 }

@@ -13,6 +13,7 @@ namespace {
 // How long a pass runs before it is suspected of waiting for a new READ.
 constexpr Duration kStallTimeout = 1ms;
 constexpr size_t kMaxBackgroundTaskCount = 8;
+constexpr size_t kThreadsPerWithheldRange = 2;
 
 // Both arguments are sorted.
 std::vector<FileRange> intersect_ranges(const std::vector<FileRange>& first_ranges,
@@ -132,19 +133,36 @@ Task<bool> PageInvalidator::run_passes(KernelInodeId inode, const std::vector<Fi
         channel.invalidate_pages(inode, range);
       }
     };
-    pass = pass ? workers_.start_unblocking_job(run_pass) : workers_.start_job(run_pass);
+    if (pass) {
+      pass = workers_.start_unblocking_job(run_pass);
+      continue;
+    }
+    ++*invalidations_.at(inode).queued_count;
+    pass = workers_.start_job([run_pass, queued_count = invalidations_.at(inode).queued_count] {
+      --*queued_count;
+      run_pass();
+    });
   }
   co_return is_complete;
 }
 
-bool PageInvalidator::is_collecting(KernelInodeId inode) const {
+bool PageInvalidator::has_unfinished_pass(KernelInodeId inode) const {
   const auto found = invalidations_.find(inode);
-  return found != invalidations_.end() && found->second.collecting_count > 0 &&
-         !found->second.is_stalled;
+  return found != invalidations_.end() && found->second.collecting_count > 0;
+}
+
+bool PageInvalidator::is_collecting(KernelInodeId inode) const {
+  return has_unfinished_pass(inode) && !invalidations_.at(inode).is_stalled;
+}
+
+void PageInvalidator::withhold_range(KernelInodeId inode, FileRange range) {
+  withheld_ranges_[inode] = range;
+  workers_.set_blocked_thread_count(kThreadsPerWithheldRange * withheld_ranges_.size());
 }
 
 void PageInvalidator::release_range(KernelInodeId inode) {
   withheld_ranges_.erase(inode);
+  workers_.set_blocked_thread_count(kThreadsPerWithheldRange * withheld_ranges_.size());
   range_released_.notify_all();
 }
 

@@ -1,6 +1,7 @@
 // Removes file data from the page cache, which mappings, exec and sendfile use.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 
@@ -52,7 +53,13 @@ class PageInvalidator {
   [[nodiscard]] bool is_invalidating_any() const { return !invalidations_.empty(); }
   Task<> wait_for_invalidation(KernelInodeId inode);
 
+  // False while an invalidation of `inode` waits for its turn, or for a thread.
+  [[nodiscard]] bool have_passes_started(KernelInodeId inode) const {
+    return is_invalidating(inode) && *invalidations_.at(inode).queued_count == 0;
+  }
   // True while a pass runs that can cause further write-backs of `inode`.
+  [[nodiscard]] bool has_unfinished_pass(KernelInodeId inode) const;
+  // The same until stop_collecting().
   [[nodiscard]] bool is_collecting(KernelInodeId inode) const;
   // Makes is_collecting(), which is true, false until the invalidations of `inode` have finished.
   void stop_collecting(KernelInodeId inode) { invalidations_.at(inode).is_stalled = true; }
@@ -64,7 +71,7 @@ class PageInvalidator {
            withheld_ranges_.contains(inode);
   }
   // Call these before and after the reply to the write-back of `range` is withheld.
-  void withhold_range(KernelInodeId inode, FileRange range) { withheld_ranges_[inode] = range; }
+  void withhold_range(KernelInodeId inode, FileRange range);
   void release_range(KernelInodeId inode);
   // Unmaps the withheld pages of `inode`, and locks them until the reply. False if there are none.
   bool lock_withheld_range(KernelInodeId inode);
@@ -96,6 +103,8 @@ class PageInvalidator {
     size_t count = 0;
     size_t collecting_count = 0;  // Those that wait for a pass.
     bool is_stalled = false;
+    // The first passes that have no thread yet.
+    std::shared_ptr<std::atomic<size_t>> queued_count = std::make_shared<std::atomic<size_t>>();
   };
 
   // Returns false if it has skipped a withheld range.

@@ -139,7 +139,7 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
   WriteQueue& queue = found->second;
   if (!queue.may_withhold_reply || !pages_.can_withhold_range(inode)) {
     send_withheld_reply(inode, queue);
-  } else if (!pages_.is_collecting(inode)) {
+  } else if (!pages_.has_unfinished_pass(inode)) {
     return;
   } else if (!queue.withheld_reply && !queue.replies.empty()) {
     const DeferredReply& reply = queue.withheld_reply.emplace(queue.replies.front());

@@ -1,0 +1,15 @@
+# Dirty mappings made `sendfile` of another file end at an old size
+
+**Found by:** A tester (a model). [Withholding a page](munmap_after_lease_expiry.md) of each dirty file caused it.
+
+**Symptom:** On an evicted node with 60 or more dirty mapped files, `sendfile` of an unrelated file omitted a remote append for up to 6 s.
+
+**Cause:** At the lease expiry, 32 tasks inflate the sizes of the open files. An inflation drops the file's pages, so that of a dirty file waits for its withheld page, and occupies its task.
+
+**Fix:** The files that cannot have dirty pages come first, and [blocked threads](queued_invalidation_releases_exit.md) no longer delay their jobs. Free threads alone did not suffice.
+
+**Still open:** beyond 32 dirty files, the size of a file with writable pages can be inflated late.
+
+**Cost:** None.
+
+**Test:** `regressions/mapping/dirty_mappings_delay_size_inflation.py`.
