@@ -14,6 +14,22 @@
 #include "fuse/caller/thread_status.h"
 
 namespace rollfs {
+namespace {
+
+// Returns field `field_number` of /proc/TID/stat, as proc(5) numbers them.
+std::optional<int64_t> read_stat_field(uint32_t thread_id, int field_number) {
+  constexpr int kFirstNumberAfterCommand = 3;
+  const std::string line = read_thread_file(thread_id, "stat");
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  for (int number = kFirstNumberAfterCommand; number < field_number; ++number) {
+    fields >> field;
+  }
+  int64_t value = 0;
+  return fields >> value ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace
 
 bool sees_all_processes() {
   constexpr RecordNumber kInitialNamespaceNumber = 0xEFFFFFFC;  // PROC_PID_INIT_INO
@@ -31,16 +47,17 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id) {
 }
 
 std::optional<Duration> read_start_time(pid_t process_id) {
-  constexpr int kPrecedingFieldCount = 19;  // After the command.
-  const std::string line = read_thread_file(process_id, "stat");
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  std::string field;
-  for (int count = 0; count < kPrecedingFieldCount; ++count) {
-    fields >> field;
-  }
-  int64_t tick_count = 0;
-  return fields >> tick_count ? std::optional(Duration(1s) / ::sysconf(_SC_CLK_TCK) * tick_count)
-                              : std::nullopt;
+  constexpr int kStartTimeField = 22;
+  const std::optional<int64_t> tick_count = read_stat_field(process_id, kStartTimeField);
+  return tick_count ? std::optional(Duration(1s) / ::sysconf(_SC_CLK_TCK) * *tick_count)
+                    : std::nullopt;
+}
+
+bool is_exiting(uint32_t thread_id) {
+  constexpr int kFlagsField = 9;
+  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING
+  const auto flags = static_cast<uint64_t>(read_stat_field(thread_id, kFlagsField).value_or(0));
+  return (flags & kExitingFlag) != 0;
 }
 
 // exit_mm() precedes exit_files(). The last field of `stat` is the exit code.

@@ -25,6 +25,9 @@ std::optional<ProcessIds> read_process_ids(pid_t thread_id);
 // Returns when the process started, as the time since the boot. Returns nothing if it has exited.
 std::optional<Duration> read_start_time(pid_t process_id);
 
+// True if the thread has entered its exit. The event loop may call it for the sender of an
+// unanswered synchronous request other than FLUSH.
+bool is_exiting(uint32_t thread_id);
 // True if the thread is closing its files in an exit whose status is 0 or not visible. Takes no
 // lock that a blocked caller can hold.
 bool is_exiting_successfully(uint32_t thread_id);

@@ -2,6 +2,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "fuse/caller/fatal_signal.h"
+#include "fuse/caller/process_status.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {
@@ -9,6 +10,12 @@ namespace {
 
 constexpr Duration kLeasePollInterval = 500ms;
 constexpr Duration kSignalPollInterval = 500ms;
+
+// An exit faults on the pages of the thread's robust mutexes. After an error, it leaves them locked
+// (exit_robust_list() in kernel/futex/core.c).
+bool is_releasing_robust_mutex(const PendingRequest& request) {
+  return request.is_interrupted && request.is_page_read() && is_exiting(request.header.pid);
+}
 
 PendingRequest& to_pending(ScheduledRequest& request) {
   return static_cast<PendingRequest&>(request);  // NOLINT(*-static-cast-downcast)
@@ -156,7 +163,8 @@ Task<> KernelSession::end_waits_of_killed_callers() {
           request.state != RequestState::kAbandoned &&
           (request.is_interrupted ||
            (may_miss_interrupts && request.arrival_time < latest_arrival)) &&
-          has_fatal_signal(static_cast<pid_t>(request.header.pid))) {
+          has_fatal_signal(static_cast<pid_t>(request.header.pid)) &&
+          !is_releasing_robust_mutex(request)) {
         count_probe("fuse.caller_killed");
         memory_limiter_.admit_exiting_process();
         scheduler_.try_abandon_request(request, EINTR);
