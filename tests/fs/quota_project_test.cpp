@@ -138,6 +138,46 @@ TEST_P(QuotaProjectTest, CoordinatorFinishesTheAssignmentOfAFailedNode) {
   EXPECT_EQ(get_error_code(get_node(2).write_file("/show/5/sub/new", "x")), EDQUOT);
 }
 
+TEST_P(QuotaProjectTest, AssignmentEndsWhileADirectoryKeepsMovingWithinTheTree) {
+  const QuotaTarget show = make_target("/show");
+  ASSERT_OK(get_node(0).create_directory("/show/running"));
+  std::string source = "/show/shot";
+  std::string target = "/show/running/shot";
+  create_tree(source);
+  get_node(0).set_write_delay({cluster_->get_superblock().get_group_offset(0), 20ms});
+  PendingCall assignment(get_node(0), get_quotas(0).set_limit(show, {.inode_count = 10'000}));
+  for (size_t step = 0; !assignment.is_finished(); ++step) {
+    ASSERT_LT(step, 1000);
+    cluster_->advance_clock(50ms);
+    ASSERT_OK(get_node(1).rename_file(source, target));
+    std::swap(source, target);
+  }
+  EXPECT_GT(probes_.get_count("fs.quota_walk_scheduled"), 1);
+  EXPECT_EQ(read_usage(show), measure_tree("/show"));
+}
+
+TEST_P(QuotaProjectTest, OneWalkCoversAllEarlierMovesOfADirectory) {
+  constexpr uint64_t kMoveCount = 20;
+  const QuotaTarget show = make_target("/show");
+  create_tree("/show/shot");
+  get_node(0).set_write_delay({cluster_->get_superblock().get_group_offset(0), 200ms});
+  PendingCall assignment(get_node(0), get_quotas(0).set_limit(show, {.inode_count = 10'000}));
+  const auto get_assigned_count = [this] {
+    return probes_.get_count("fs.quota_directory_assigned");
+  };
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return get_assigned_count() > 3; }, 60s));
+  for (uint64_t index = 0; index < kMoveCount; ++index) {
+    ASSERT_OK(get_node(1).rename_file("/show/shot", "/shot"));
+    ASSERT_OK(get_node(1).rename_file("/shot", "/show/shot"));
+  }
+  ASSERT_GE(probes_.get_count("fs.quota_walk_scheduled"), kMoveCount);
+  const uint64_t earlier_count = get_assigned_count();
+  ASSERT_TRUE(cluster_->get_simulator().run_until([&] { return assignment.is_finished(); }, 600s));
+  const uint64_t walk_size = (2 * kDirectoryCount) + 1;
+  EXPECT_LE(get_assigned_count() - earlier_count, 3 * walk_size);
+  EXPECT_EQ(read_usage(show), measure_tree("/show"));
+}
+
 TEST_P(QuotaProjectTest, AssignmentOfAFailedNodeFindsADirectoryThatHasMovedTwice) {
   const QuotaTarget show = make_target("/show");
   ASSERT_OK(get_node(0).create_directory("/show/shot"));

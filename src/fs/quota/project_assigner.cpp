@@ -49,6 +49,7 @@ Task<Result<>> ProjectAssigner::lock_and_finish_assignment() {
 
 Task<Result<>> ProjectAssigner::finish_assignment() {
   damaged_directories_.clear();
+  finished_roots_.clear();
   const auto end_if_complete = [](QuotaLimits& stored) -> Result<> {
     if (stored.assignment && stored.assignment->pending_directories.empty()) {
       stored.assignment.reset();
@@ -84,6 +85,8 @@ Task<Result<>> ProjectAssigner::finish_assignment() {
 }
 
 Task<Result<>> ProjectAssigner::assign_pending_directory(InodeId root) {
+  // Each move adds an entry, and one walk covers all that have preceded it.
+  const auto entry_count = std::ranges::count(assignment_.pending_directories, root);
   CO_TRY(co_await defer_if_damaged(root, assign_tree(root)));
   const BackgroundGate::Permit change = CO_TRY(begin_background_change(volume_));
   co_return co_await quotas_.change_stored_limits([&](QuotaLimits& stored) -> Result<> {
@@ -91,7 +94,9 @@ Task<Result<>> ProjectAssigner::assign_pending_directory(InodeId root) {
       return {};
     }
     std::vector<InodeId>& pending = stored.assignment->pending_directories;
-    remove_first(pending, root);
+    for (int index = 0; index < entry_count; ++index) {
+      remove_first(pending, root);
+    }
     std::ranges::copy_if(damaged_directories_, std::back_inserter(pending),
                          [&](InodeId id) { return std::ranges::count(pending, id) == 0; });
     return {};
@@ -110,6 +115,12 @@ Task<Result<>> ProjectAssigner::defer_if_damaged(InodeId directory, Task<Result<
 Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
   const InodeId parent = CO_TRY(co_await services_.inodes.read_fields(root)).parent;
   const uint32_t project_id = CO_TRY(co_await services_.inodes.read_fields(parent)).project_id;
+  if (project_id != assignment_.new_project) {
+    finished_roots_.clear();  // This walk can change any of them.
+  } else if (finished_roots_.contains(root)) {
+    co_return {};
+  }
+  unmarked_root_ = root;
   std::vector<ListedInode> directories{{root, parent, project_id}};
   // A directory that has its old project again can leave a moved tree without a new walk. The
   // successor of this node must then find it by itself.
@@ -126,6 +137,9 @@ Task<Result<>> ProjectAssigner::assign_tree(InodeId root) {
                                        assign_directory(directories.back(), directories)));
     }
     CO_TRY(co_await run_all(volume_.get_loop(), std::move(tasks)));
+  }
+  if (project_id == assignment_.new_project && !unmarked_root_ && damaged_directories_.empty()) {
+    finished_roots_.insert(root);
   }
   co_return stores_progress ? co_await store_progress(started_batches, {}) : Result<>();
 }
@@ -195,6 +209,7 @@ Task<Result<std::optional<uint32_t>>> ProjectAssigner::mark_directory(ListedInod
   }
   CO_TRY(co_await services_.space.wait_for_admission(SpacePriority::kReclaim));
   count_probe("fs.quota_directory_assigned");
+  unmarked_root_.reset();
   InodeFields& fields = inode->modify_fields();
   fields.is_project_root = is_root && creates_project_;
   const bool has_own_project = fields.is_project_root || directory.id == kRootInode;

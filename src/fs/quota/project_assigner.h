@@ -55,7 +55,11 @@ class ProjectAssigner {
   QuotaManager& quotas_;
   ProjectAssignment assignment_;
   std::set<InodeId> damaged_directories_;  // Those that the running call has found.
-  bool creates_project_ = false;           // Otherwise the tree joins the project of its parent.
+  // The trees to which the running call has given the new project. What enters them later gets that
+  // project or its own walk, so their moves within the project need none.
+  std::set<InodeId> finished_roots_;
+  std::optional<InodeId> unmarked_root_;  // Of the running walk, until mark_directory() enters it.
+  bool creates_project_ = false;          // Otherwise the tree joins the project of its parent.
   TaskScope tasks_{volume_.get_loop()};
 };
 
