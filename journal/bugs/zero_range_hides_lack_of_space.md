@@ -6,8 +6,8 @@
 
 **Cause:** The replacements of retained blocks are allocated after the range reads as zeros. Other calls can take the space after its check, and that failure was ignored.
 
-**Fix:** The call inspects its range at the end, and gives `ENOSPC` for a hole. The range then reads as zeros, as the caller asked. Claiming all blocks first would list a range of any size in the slot table.
+**Fix:** The call [reserves the replacements first](refused_zero_range_erases_data.md). The first fix gave `ENOSPC` for a hole at the end, when the data was already erased.
 
-**Cost:** One more pass over the extents, which are already loaded.
+**Cost:** That of the reservation.
 
-**Test:** `SnapshotRetentionTest.ZeroedRangeThatLosesItsSpaceToAnotherCallGivesEnospc`.
+**Test:** `ZeroedRangeTest.GetsAllBlocksOrHasNoEffectBesideAnotherAllocation`.

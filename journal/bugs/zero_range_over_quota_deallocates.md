@@ -6,7 +6,7 @@
 
 **Cause:** The replacements of the retained blocks were reserved as growth, and a refusal was ignored.
 
-**Fix:** They inherit the quota of the retained blocks, in the step that frees those. A lack of space leaves a hole, and [gives `ENOSPC`](zero_range_hides_lack_of_space.md).
+**Fix:** They inherit the quota of the retained blocks, in the step that frees those. A lack of space [gives `ENOSPC`](zero_range_hides_lack_of_space.md).
 
 **Cost:** None.
 

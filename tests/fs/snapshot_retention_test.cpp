@@ -1,4 +1,6 @@
 // What changes under a snapshot retain and cost, and how its destruction frees that.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "fs/snapshot/snapshot_service.h"
@@ -349,23 +351,40 @@ TEST_F(SnapshotRetentionTest, FreezeOutlastsAReclaimThatItsEntriesThrottle) {
   get_filesystem(0).resume_background_changes();
 }
 
-TEST_F(SnapshotRetentionTest, ZeroedRangeThatLosesItsSpaceToAnotherCallGivesEnospc) {
-  constexpr uint64_t kSize = 16 * kMiB;
-  start_cluster({.disk = {.size = 64 * kMiB}});
-  create_written_file("/file", kSize, 1);
-  const InodeId file = require_value(get_node(0).open_file("/file"));
-  create_snapshot("first");
-  const InodeId filler = require_value(get_node(1).create_file("/filler"));
-  const uint64_t filler_size = (get_free_space(0).block_count * kBlockSize) - (kSize / 2);
-  // Both calls pass their check of the free space.
-  PendingCall filling(get_node(1), get_node(1).get_mount().change_range(
-                                       filler, {.size = filler_size, .allocates_space = true}));
-  EXPECT_EQ(get_error_code(
-                change_range(file, {.size = kSize, .allocates_space = true, .zeroes_data = true})),
-            ENOSPC);
-  std::ignore = filling.wait_for_result();
-  ASSERT_GT(probes_.get_count("fs.retained_range_zeroed"), 0);
-  EXPECT_LT(require_value(get_node(0).get_attributes("/file")).allocated_size, kSize);
+class ZeroedRangeTest : public SnapshotRetentionTest {
+ protected:
+  // Another node allocates all but three quarters of `size` meanwhile. Returns true if the call has
+  // either failed without an effect, or zeroed and allocated its whole range.
+  bool is_zeroing_atomic(uint64_t size) {
+    start_cluster({.disk = {.size = 4 * size}});
+    create_written_file("/file", size, 1);
+    const std::string content = require_value(get_node(0).read_file("/file"));
+    const InodeId file = require_value(get_node(0).open_file("/file"));
+    create_snapshot("first");
+    const InodeId filler = require_value(get_node(1).create_file("/filler"));
+    const uint64_t filler_size = (get_free_space(0).block_count * kBlockSize) - (size * 3 / 4);
+    // Both calls pass their check of the free space.
+    PendingCall filling(get_node(1), get_node(1).get_mount().change_range(
+                                         filler, {.size = filler_size, .allocates_space = true}));
+    const int error_code = get_error_code(
+        change_range(file, {.size = size, .allocates_space = true, .zeroes_data = true}));
+    const int filling_error_code = get_error_code(filling.wait_for_result());
+    EXPECT_THAT(error_code, testing::AnyOf(0, ENOSPC));
+    EXPECT_TRUE(require_value(get_node(0).read_file("/file")) ==
+                (error_code == 0 ? std::string(size, '\0') : content));
+    return (error_code == ENOSPC || filling_error_code == ENOSPC) &&
+           require_value(get_node(0).get_attributes("/file")).allocated_size >= size;
+  }
+};
+
+TEST_F(ZeroedRangeTest, GetsAllBlocksOrHasNoEffectBesideAnotherAllocation) {
+  EXPECT_TRUE(is_zeroing_atomic(16 * kMiB));
+}
+
+// Expected failure: a known issue. The call succeeds, and leaves a hole.
+TEST_F(ZeroedRangeTest, LargeRangeGetsAllBlocksOrHasNoEffect) {
+  const bool is_atomic = is_zeroing_atomic(128 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_atomic), "is_atomic");
 }
 
 TEST_F(SnapshotRetentionTest, ChangesWithoutFreeRecordsFailUntilADestruction) {

@@ -203,6 +203,7 @@ class FileData : private LockHooks {
   struct Preallocation;
   Task<Result<LockedInode>> lock_for_range_change(InodeId id, const RangeChange& change);
   Task<Result<>> preallocate(Inode& inode, const RangeChange& change, Preallocation& preallocation);
+  Task<Result<Reservation>> reserve_replacements(Inode& inode, const RangeChange& change);
   Task<Result<>> allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
                                     QuotaReservation& quota, bool includes_nodes = false);
   Task<Result<InPlaceOverwrite>> start_hole(Inode& inode, uint64_t begin, uint64_t end,
@@ -228,6 +229,8 @@ class FileData : private LockHooks {
   RemoteReader* remote_reader_ = nullptr;
   // The kTruncation entries of the truncations that are in progress here, by inode number.
   boost::unordered_flat_map<RecordNumber, TablePosition> truncations_;
+  // The result of reserve_replacements() for each range that is being zeroed, by inode number.
+  std::map<RecordNumber, Reservation> replacements_;
   std::map<InodeId, LockPin> pins_;
   std::set<InodeId> shared_pins_;     // Those of `pins_` that only pin_size() has requested.
   uint64_t reserved_hole_count_ = 0;  // In blocks, of all files, with their extent nodes.

@@ -18,6 +18,9 @@ constexpr size_t kMaxAllocationExtentCount = 64;
 // step then adds fewer nodes than its reservation covers.
 constexpr uint64_t kMaxChecksumRangeBlockCount = 4 * kGiB / kBlockSize;
 constexpr uint64_t kMaxChecksumStepBlockCount = 24 * ExtentTree::kChunkBlockCount;
+// What a zeroed range reserves at most for its retained blocks. A failure of the node withholds
+// them like the rest of its pool.
+constexpr uint64_t kMaxReplacementBlockCount = 64 * kMiB / kBlockSize;
 // A zeroed range adds at most its two rewritten blocks, its inner blocks and a tail.
 constexpr size_t kMaxSplitExtentCount = 4;
 constexpr uint64_t kMaxOverwrittenBlockCount = Filesystem::kMaxTransferSize / kBlockSize;
@@ -60,20 +63,6 @@ Task<Result<Extents>> load_overlapping_extents(ExtentTree& tree, uint64_t begin,
     extents.pop_back();
   }
   co_return extents;
-}
-
-// Other calls can take the space for the replacements of the blocks that a snapshot retains.
-Task<Result<>> check_allocation(Inode& inode, uint64_t offset, uint64_t end_offset) {
-  const uint64_t begin = offset / kBlockSize;
-  const uint64_t end = divide_rounding_up(end_offset, kBlockSize);
-  CO_TRY(co_await inode.extents.load(begin, end));
-  const InodeFields& fields = inode.get_fields();
-  if (inspect_blocks(inode.extents, begin, end).hole_count > 0 ||
-      (fields.has_unfinished_hole() &&
-       inode.has_retained_block(fields.hole_begin, fields.hole_end))) {
-    co_return make_error(ENOSPC);
-  }
-  co_return {};
 }
 
 }  // namespace
@@ -152,6 +141,10 @@ Task<Result<LockedInode>> FileData::lock_for_range_change(InodeId id, const Rang
 Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   LockedInode inode = CO_TRY(co_await lock_for_range_change(id, change));
   const uint64_t end = change.offset + change.size;
+  Reservation replacements;
+  if (change.allocates_space && change.zeroes_data) {
+    replacements = CO_TRY(co_await reserve_replacements(*inode, change));
+  }
   CO_TRY(co_await remove_capabilities(*inode, space_));
   const uint64_t old_size = inode->get_fields().size;
   InPlaceOverwrite overwrite;
@@ -172,10 +165,13 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
     inode->raise_data_version();
   }
 
-  co_await try_finish_truncation(*inode, std::move(overwrite));
-  const Result<> allocation = change.allocates_space && change.zeroes_data
-                                  ? co_await check_allocation(*inode, change.offset, end)
-                                  : Result<>();
+  {
+    const ScopeExit release_replacements([&] { replacements_.erase(id.number); });
+    if (replacements.get_count() > 0) {
+      replacements_[id.number] = std::move(replacements);
+    }
+    co_await try_finish_truncation(*inode, std::move(overwrite));
+  }
   std::optional<SizeChange> size_change = get_sizes().record_change(inode, old_size);
   if (!deferred_writes_.try_defer_data(inode, {change.offset, old_size}) || size_change ||
       cache_.is_over_capacity()) {
@@ -187,7 +183,7 @@ Task<Result<>> FileData::change_range(InodeId id, RangeChange change) {
   if (size_change) {
     co_await get_sizes().publish_change(std::move(*size_change));
   }
-  co_return allocation;
+  co_return {};
 }
 
 // Gives the holes of the range unwritten extents, for up to `preallocation.max_hold_time`. Like
@@ -239,20 +235,46 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change,
   co_return {};
 }
 
+// Reserves blocks for those of the range that a snapshot retains, so that ENOSPC precedes the
+// zeroing. Stops early if their fragments would congest the slot table.
+Task<Result<Reservation>> FileData::reserve_replacements(Inode& inode, const RangeChange& change) {
+  const uint64_t begin = change.offset / kBlockSize;
+  const uint64_t end = divide_rounding_up(change.offset + change.size, kBlockSize);
+  CO_TRY(co_await inode.extents.load(begin, end));
+  const uint64_t count =
+      std::min(inode.count_retained_blocks(begin, end), kMaxReplacementBlockCount);
+  Reservation reservation;
+  while (reservation.get_count() < count &&
+         (reservation.get_count() == 0 || !space_.get_blocks().has_fragmented_reservations())) {
+    const uint64_t step_count =
+        std::min(count - reservation.get_count(), kMaxOverwrittenBlockCount);
+    Reservation step = CO_TRY(co_await space_.reserve(step_count, SpacePriority::kGrowth));
+    reservation.merge(step.split_off(step_count));
+  }
+  co_return reservation;
+}
+
 // No block of [begin, end) has an extent.
 Task<Result<>> FileData::allocate_unwritten(Inode& inode, uint64_t begin, uint64_t end,
                                             QuotaReservation& quota, bool includes_nodes) {
   CO_TRY(co_await inode.extents.load(begin - std::min<uint64_t>(begin, 1), end));
   UnwrittenBlocks unwritten = space_.make_unwritten_blocks();
+  const auto replacements = replacements_.find(inode.get_id().number);
   while (begin < end) {
-    Reservation reservation = CO_TRY(co_await space_.reserve_unwritten(
-        std::min(end - begin, kMaxAllocationBlockCount), unwritten));
+    const bool is_reserved =
+        replacements != replacements_.end() && replacements->second.get_count() > 0;
+    Reservation reservation = CO_TRY(
+        co_await (is_reserved ? space_.reserve(0, get_reclaim_priority(inode))
+                              : space_.reserve_unwritten(
+                                    std::min(end - begin, kMaxAllocationBlockCount), unwritten)));
+    Reservation& source = is_reserved ? replacements->second : reservation;
+    const uint64_t count = is_reserved ? std::min(end - begin, source.get_count())
+                                       : source.get_count() - SpaceManager::kMetadataBlockCount;
     const BlockRanges ranges =
         unwritten.get_range_count() > 0
             ? unwritten.allocate_ranges(kMaxAllocationExtentCount)
-            : space_.get_blocks().allocate(
-                  reservation, reservation.get_count() - SpaceManager::kMetadataBlockCount,
-                  choose_goal(inode, begin), kMaxAllocationExtentCount);
+            : space_.get_blocks().allocate(source, count, choose_goal(inode, begin),
+                                           kMaxAllocationExtentCount);
     Extents extents;
     for (const BlockRange& range : ranges) {
       extents.push_back({begin, static_cast<uint32_t>(range.count), range.first, true});
@@ -384,8 +406,9 @@ Task<Result<Buffer>> FileData::copy_with_zeros(Inode& inode, uint64_t offset, si
 }
 
 // `extents` are those of one leaf that overlap [begin, end). Unwritten blocks can be written in
-// place, so new ones replace those that a snapshot retains. If other calls have exhausted the space
-// since preallocate(), their range stays a hole. They inherit the quota of the retained ones.
+// place, so new ones replace those that a snapshot retains. If `replacements_` has too few and
+// other calls have exhausted the space, the rest stays a hole. They inherit the quota of the
+// retained ones.
 Task<Result<>> FileData::make_unwritten(Inode& inode, Extents extents, uint64_t begin,
                                         uint64_t end) {
   Reservation reservation = CO_TRY(co_await prepare_zeroing(inode, extents, begin, end));
