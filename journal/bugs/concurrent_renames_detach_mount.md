@@ -13,7 +13,8 @@
 **Fix:** The temporary name is in the *old* parent, which the dentry keeps in use, and which needs no mutex. A failed move keeps its names, and passes its pin to the next attempt.
 A name in several pins belongs to the directory that a local rename has last moved there.
 
-**Still open:** The causes that [remain for an overdue move](overdue_move_detaches_mount.md). The random scenario can reach them, so it stays an expected failure. It failed in 1 of 50 runs on saturated CPUs.
+**Still open:** The causes that [remain for an overdue move](overdue_move_detaches_mount.md). The random scenario can reach them, so it stays an expected failure. It failed in 1 of 50 runs on saturated CPUs,
+and in 5 of 30 traced runs of 60 s. Of three such traces, one showed an overdue move, one a failed lookup of the temporary name, and one a move onto a name that another dentry seemed still to have.
 
 **Cost:** While the move of an exchange waits for the mutex, `getcwd` shows the temporary name instead of the old one. By count: no more work without a failure. After one, path walks in the parent wait for up to 7 further attempts.
 

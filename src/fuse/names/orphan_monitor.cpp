@@ -24,6 +24,9 @@ void OrphanMonitor::add_nameless_inodes() {
         state.lookup_count > 0 && state.names.empty()) {
       nameless_inodes_.insert(state.id);
     }
+    if (const KernelInode& state = table.get_inode(inode); state.is_directory) {
+      inherited_directories_.insert(state.id);
+    }
   }
   start_checks();
 }
@@ -107,9 +110,15 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
   }
   std::ranges::copy(release_entries(directories), std::back_inserter(inodes));
   const TimePoint now = dependencies_.loop.get_time();
-  const bool may_prune_all = has_files && now >= next_full_pruning_time_;
+  const auto is_inherited = [&](InodeId id) { return inherited_directories_.contains(id); };
+  const bool has_inherited_directories = std::ranges::any_of(refreshed_ids, is_inherited);
+  const bool may_prune_all =
+      (has_files || has_inherited_directories) && now >= next_full_pruning_time_;
   if (may_prune_all) {
     next_full_pruning_time_ = now + kFullPruningInterval;
+    for (const InodeId id : refreshed_ids) {
+      inherited_directories_.erase(id);
+    }
   }
   std::vector<InodeId> unreachable_ids;
   for (const InodeId id : refreshed_ids) {
@@ -118,9 +127,9 @@ Task<> OrphanMonitor::release_inodes(std::vector<InodeId> ids) {
     }
   }
   const std::shared_ptr<WorkerThreads::Job> pruning = dependencies_.workers.start_job(
-      [channel = dependencies_.channel, device = dependencies_.device_number, inodes,
-       may_prune_all] {
-        if (!channel.prune_inodes(inodes) && may_prune_all) {
+      [channel = dependencies_.channel, device = dependencies_.device_number, inodes, may_prune_all,
+       has_inherited_directories] {
+        if ((!channel.prune_inodes(inodes) || has_inherited_directories) && may_prune_all) {
           prune_all_dentries(device);
         }
       });

@@ -46,6 +46,9 @@ class OrphanMonitor {
   Dependencies dependencies_;
   std::set<InodeId> orphans_;
   std::set<InodeId> nameless_inodes_;  // These may have links.
+  // Their absent names from another daemon are unknown, so the removal of each can need one pruning
+  // of all dentries.
+  std::set<InodeId> inherited_directories_;
   TimePoint next_full_pruning_time_;
   TaskScope tasks_;
 };
