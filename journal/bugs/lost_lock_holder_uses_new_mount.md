@@ -21,3 +21,6 @@ Not covered: the moment between the grant to a new holder and this node's receip
 **Cost:** By count: one `mknod` and one `unlink` on tmpfs for the first lock and the last unlock of a file on a node. Each request compares the epoch, and each view costs a listing of the markers' directories. A scan of all processes if a mount finds markers.
 
 **Test:** `regressions/locks/lost_lock_holder_uses_new_mount.py`, `lost_lock_holder_uses_other_path.py`, `lost_lock_holder_uses_older_mount.py` and `lock_markers_are_left_behind.py`.
+
+**Expected failure:** `known_issues/names/rejoined_lock_holder_uses_other_mount.py`, from a tester (a model). A mount that has rejoined admits new opens of the file,
+which the scan of another mount cannot tell from the holder's.

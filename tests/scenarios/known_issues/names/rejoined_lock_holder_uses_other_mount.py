@@ -1,0 +1,31 @@
+"""A job whose lock has ended with an eviction cannot write through another mount.
+
+Both mounts are on one host, and the other node takes the lock. --control omits the eviction.
+"""
+
+import os
+import subprocess
+import sys
+
+from fault_cluster import Cluster, exit_with_verdict
+from regressions.locks.lost_lock_holder_uses_other_path import start_holder
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def main() -> int:
+    with Cluster(2) as cluster:
+        holder = start_holder(cluster.get_path(1, "lock"))
+        if not IS_CONTROL:
+            cluster.control_node(1, "pause")
+            subprocess.run(["flock", cluster.get_path(0, "lock"), "true"], check=True, timeout=90)
+            cluster.control_node(1, "resume")
+            cluster.wait_until_healthy()
+        holder.communicate(f"{cluster.get_path(0, 'output')}\n", timeout=60)
+        actual = os.path.exists(cluster.get_path(0, "output"))
+    print(f"the holder has created a directory: expected={IS_CONTROL} {actual=}")
+    return int(actual != IS_CONTROL)
+
+
+if __name__ == "__main__":
+    exit_with_verdict(main)
