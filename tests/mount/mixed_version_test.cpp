@@ -276,6 +276,13 @@ TEST_F(MixedVersionTest, RefusesRelease120ButServesBesideOneThatWasAdmitted) {
 
   ASSERT_TRUE(apply_node_action(2, "stop"));
   upgrade_node(0, new_);
+  // The end of node 1's probation after its crash is a view of its own.
+  const auto has_no_suspect = [&] {
+    return std::ranges::none_of(get_status(0).at("members"), [](const nlohmann::json& member) {
+      return member.at("is_suspect") == true;
+    });
+  };
+  ASSERT_TRUE(wait_until(has_no_suspect, kRecoveryTimeout));
   const nlohmann::json epoch = get_status(0).at("view_epoch");
   EXPECT_TRUE(has_failed_with(run_start(2, oldest), refusal));
   EXPECT_EQ(get_status(0).at("view_epoch"), epoch);
