@@ -12,6 +12,9 @@ A medium error that ended by itself did the same. The new test also showed that 
 The diff is unchanged, since it cannot know what a backup has failed to read. Two cheaper ways were rejected. A comparison by size and time misses a new version that has kept both.
 A list of the failed paths would have to be parsed from messages, and to follow later renames.
 
+A tester, a model, found that the first version removed all symbolic links before the copy, also the last good ones of a damaged directory (`full_backup_deletes_only_symlink.py`).
+It now removes only those with several hard links, and only after the copy has succeeded.
+
 **Cost:** While a file stays unreadable, each backup is a full one.
 
 **Test:** `regressions/backup/backup_omits_scrubbed_file.py` and `backup_omits_file_after_read_error.py`, which take the commands from the manual.
