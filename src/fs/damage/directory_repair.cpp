@@ -92,10 +92,6 @@ class DirectoryRebuilder {
     co_return true;
   }
 
-  [[nodiscard]] const std::set<InodeId>& get_unconfirmed_inodes() const {
-    return unconfirmed_inodes_;
-  }
-
  private:
   enum class EntryState : uint8_t { kCurrent, kUnconfirmed, kStale };
 
@@ -354,21 +350,16 @@ class DirectoryRebuilder {
 
 // Leaves the count on which the new index is based in `counter`.
 Task<Result<>> rebuild_index(const NamespaceServices& services, DamageMonitor& monitor, InodeId id,
-                             std::optional<NameCounter>& counter, ParentSets& parents,
-                             const bool& is_cancelled) {
+                             std::optional<NameCounter>& counter, const bool& is_cancelled) {
   NameCounts confirmed_counts;
   for (int recount_count = 0;; ++recount_count) {
     counter.emplace(services, id);
-    counter->collect_parents(parents);
     CO_TRY(co_await counter->scan_records(is_cancelled));
     CO_TRY(co_await counter->count_names(is_cancelled));
     CO_TRY(co_await monitor.begin_repair(id));
-    std::optional<DirectoryRebuilder> rebuilder(std::in_place, services, *counter, id,
-                                                confirmed_counts);
+    DirectoryRebuilder rebuilder(services, *counter, id, confirmed_counts);
     const Result<bool> is_rebuilt =
-        co_await rebuilder->rebuild_under_locks(recount_count == kMaxRecountCount);
-    const std::set<InodeId> unconfirmed = rebuilder->get_unconfirmed_inodes();
-    rebuilder.reset();  // Unlocks the directory.
+        co_await rebuilder.rebuild_under_locks(recount_count == kMaxRecountCount);
     // The release makes the kernel forget the lost names.
     services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
     // A directory that has been removed since its repair began can have left unnamed files.
@@ -377,14 +368,6 @@ Task<Result<>> rebuild_index(const NamespaceServices& services, DamageMonitor& m
     }
     if (is_rebuilt.value_or(true)) {
       co_return {};
-    }
-    // A count under locks doubles no name, but omits those in other damaged directories.
-    for (const InodeId file : unconfirmed) {
-      const bool has_parents = !parents.try_emplace(file).second;
-      if (has_parents && counter->get_damaged_directories().empty()) {
-        confirmed_counts[file] =
-            CO_TRY(co_await count_unproven_links(services, file, parents[file]));
-      }
     }
     count_probe("fs.names_recounted");
   }
@@ -408,9 +391,9 @@ Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonito
   if (services.volume.superblock.is_converting) {
     co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
   }
-  ParentSets parents;  // Of the files that have needed another count.
+  ParentSets parents;  // Of the candidates that have needed another count.
   std::optional<NameCounter> counter;
-  CO_TRY(co_await rebuild_index(services, monitor, id, counter, parents, is_cancelled));
+  CO_TRY(co_await rebuild_index(services, monitor, id, counter, is_cancelled));
   const bool is_never_cancelled = false;
   CO_TRY(co_await counter->count_names(is_never_cancelled));
   CO_TRY(co_await counter->find_changed_links(is_cancelled));  // Follows the last counted name.
