@@ -723,6 +723,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return losses_.block_reads_after_loss(id);
   }
 
+  Task<Result<>> abandon_pages(InodeId id) override {
+    CO_TRY(co_await losses_.abandon_pages(id));
+    co_return co_await flag_ancestors(services_, id);
+  }
+
   Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time) override {
     CO_TRY(co_await losses_.record_data_loss(id, failure_time));
     co_return co_await flag_ancestors(services_, id);

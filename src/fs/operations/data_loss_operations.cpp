@@ -70,6 +70,21 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
   co_return {};
 }
 
+// The node stays a member for a while, so SharedMemoryRecovery needs an owner that is none.
+Task<Result<>> DataLossOperations::abandon_pages(InodeId id) {
+  constexpr uint64_t kUnusedIncarnation = UINT32_MAX;
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const bool has_intent = inode->own_write_intent.has_value();
+  CO_TRY(co_await volume_.log.wait_for_capacity());
+  if (inode->get_fields().owners.writer == volume_.get_node_id()) {
+    inode->modify_unversioned_fields().owners.writer.incarnation = kUnusedIncarnation;
+  }
+  if (has_intent) {
+    inode->set_data_loss(DataLoss::kUnreported);
+  }
+  co_return co_await volume_.log.commit();
+}
+
 Task<Result<>> DataLossOperations::block_reads_after_loss(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();

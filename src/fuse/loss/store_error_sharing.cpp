@@ -59,6 +59,13 @@ void StoreErrors::withdraw_write_intent(InodeId id) {
   }
 }
 
+void StoreErrors::abandon_pages(InodeId id) {
+  if (filesystem_ != nullptr) {
+    log_warning("the abort of the mount may have lost stores to inode {}", id.number);
+    start_call(filesystem_->abandon_pages(id));
+  }
+}
+
 Task<Result<>> StoreErrors::run_withdrawal(InodeId id) {
   if (!has_unshared_loss(id)) {
     std::ignore = co_await filesystem_->withdraw_write_intent(id, mount_tag_);

@@ -51,6 +51,8 @@ class StoreErrors {
   Task<Result<>> record_write_intent(InodeId id);
   // Call it when the pages that an earlier incarnation has served are dropped.
   void withdraw_write_intent(InodeId id);
+  // Starts Filesystem::abandon_pages().
+  void abandon_pages(InodeId id);
   // See KernelCache.
   uint32_t get_deferral_tag();
   [[nodiscard]] std::optional<IntentKind> find_obsolete_intent(InodeId id, uint32_t tag) const;

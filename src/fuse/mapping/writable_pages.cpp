@@ -2,9 +2,12 @@
 #include "fuse/mapping/writable_pages.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "base/probe.h"
+#include "fuse/caller/process_scan.h"
 #include "fuse/caller/thread_sampling.h"
+#include "node/mount_table.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -257,7 +260,11 @@ Task<> WritablePages::run_flush(FileReference file) {
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
   }
-  if (file->state == PageState::kLost) {
+  if (file->state != PageState::kNone && has_writable_descriptor(file->inode) &&
+      !services_.writer.get_channel().is_connected() && co_await is_used_after_abort(*file)) {
+    // The write intent of an earlier incarnation stays.
+    services_.errors.abandon_pages(services_.table.get_inode(file->inode).id);
+  } else if (file->state == PageState::kLost) {
     services_.errors.withdraw_write_intent(services_.table.get_inode(file->inode).id);
   }
   file->state = PageState::kNone;
@@ -268,6 +275,16 @@ Task<> WritablePages::run_flush(FileReference file) {
   update_transaction_state(file->inode);
   unpin_file(*file);
   file->changed.notify_all();
+}
+
+// An ordinary unmount also ends the connection, and can discard the RELEASE of an unmapped file.
+Task<bool> WritablePages::is_used_after_abort(const File& file) const {
+  if (list_rollfs_devices().contains(services_.device_number)) {
+    co_return true;
+  }
+  co_return ::geteuid() == 0 && co_await run_process_scan(std::bind_front(
+                                    may_be_mapped_by_any_process, services_.device_number,
+                                    services_.table.get_inode(file.inode).id.number));
 }
 
 Task<Result<>> WritablePages::commit_stores(KernelInodeId inode) {

@@ -282,6 +282,8 @@ class WritablePages {
   void start_flush(File& file);
   Task<Result<>> flush_and_unpin_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
+  // Call it after the end of the connection. Yields true if the file can still have dirty pages.
+  [[nodiscard]] Task<bool> is_used_after_abort(const File& file) const;
   Task<> run_recall(FileReference file);
   Task<> wait_for_first_reader(const File& file) const;
   // As flush_file(), but keeps the pages of a large file.
