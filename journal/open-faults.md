@@ -10,8 +10,9 @@ mostly under the same name. For those in no row of this table, no fix has been b
 | State of the fix | Scenarios |
 |---|---|
 | **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
+| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
+| **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `rejoined_lock_holder_uses_other_mount`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
 ## Bugs by area
@@ -22,7 +23,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 - With `durability=close`, no command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested. An overwrite
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
-- After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin.
+- After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin if it is uninspectable, or another process there has the file open.
+- After `umount --force --lazy`, lost stores are not recorded if the job exits before the scan, or the daemon lacks root.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
   [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
 - The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node or its adopter has recorded them, and through older hard links of 1.3.0.
@@ -57,7 +59,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair.
-- From reading: `scrub stop`, an unmount or a crash after the rebuild of an index [can leave a link count too low](bugs/freeze_restarts_repair.md).
+- From reading: an online repair can take a stale entry for a current one if its count misses a moving name of that file, which leaves the link count too low.
+  In 5 of 150 seeds of `LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves`, none of which CI runs, it ends too high.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) on a device without a WWID, or if none was recorded. It can then block the original.
@@ -72,7 +75,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
-- A daemon with neither the connector nor perf events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). A former holder [can write through an older mount](bugs/lost_lock_holder_uses_new_mount.md).
+- A daemon with neither the connector nor perf events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). The holder of a mount that has rejoined [can write through another mount](bugs/lost_lock_holder_uses_new_mount.md).
+- From reading: `LostLockBarrier` reads `/proc/PID/stat` on the event loop. On a kernel that sends FLUSH under `exec_update_lock`, a caller in `execve` would deadlock the daemon. Linux 7.3 does not.
 - During a lease expiry, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.
   Each file gets a forced size update.
@@ -94,7 +98,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - LIO deadlocks if a node is preempted while its own preemption waits for a slow write ([fencing](san-fencing.md#an-interrupted-preemption)). On disk format 2, that takes a device that is not recognized as LIO.
 - For an hour after a failure on a full volume, [withheld blocks](../docs/late-writes.md#tolerated-delay) can give `ENOSPC` to overwrites and to writes of preallocated blocks, and `EIO` to a scratch file that awaits its restoration.
   Overwrites failed after three or four kills.
-- Simulator seed 1199 once [stalled for 30.2 s](bugs/simulator_seeds_on_small_volumes.md) on a nearly full volume across two failures, and then gave `ENOSPC`. An eviction in seed 7322 was not traced.
+- Simulator seed 1199 once [stalled for 30.2 s](bugs/simulator_seeds_on_small_volumes.md) on a nearly full volume across two failures, and then gave `ENOSPC`. [Two failures of a disk path](bugs/two_disk_failures_evict_node.md) can evict a node.
 - A replay waits for every member, and for up to an hour if the spare space is exhausted. Joins are refused before that, so only repeated writes or simultaneous joins exhaust it. Each mount in a failed node's slot takes up to 64 KiB of it.
 - [Late writes](late-writes.md) are not tolerated for metadata on format 1. These are not covered: a failover in under
   100 ms on SCSI or 1 s on NVMe; the writes of a killed `mkfs` or `fsck --repair`; the zeros of a fenced
@@ -150,8 +154,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 
 ### Sizes and times
 
-- Beside remote truncations and appends, about 1% of `sendfile` calls return [zeros](cached-size.md#what-remains), more than in 1.2.1.
-  With extending truncations too, a page gives `SIGBUS` or `EIO` in 2 of 55 runs (`extension_fails_page_read`). This is new in 1.3.0.
+- A `sendfile` that is preempted across a remote append can return [zeros](cached-size.md#what-remains).
+  Beside remote appends and extending truncations, a page gives `SIGBUS` or `EIO` in 2 of 55 runs (`extension_fails_page_read`). This is new in 1.3.0.
   One hang of `mixed_size_changes_deadlock`, before its last fix, was not traced.
 - Without a lease, an append can also give `EIO` behind a `copy_file_range` that extends nothing. The daemon treats the size as unstable during every copy, but the kernel only during an extending one (from the source).
 - Without root, `sendfile` can [stall](bugs/disk_pause_fails_sendfile.md) beside a remote `link`.
@@ -179,6 +183,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   `SnapshotSimulationTest`, such as 932. [One cause](bugs/removal_under_snapshot_stalls_node.md) of such waits is fixed, and those seeds have not run again.
 - Also without snapshots, an append to a full volume can wait over 30 s for its `ENOSPC` across two successive failures. A new volume that has grown from 256 MiB can give `ENOSPC` to `unlink`.
 - Freeing the 500,000 orphans of a dead node took 55 s of P3's 60 s on a busy machine.
+- After a conversion by 1.3.0, a tester twice saw `quota check` report about 350 uncounted inodes, probably orphans, while `fsck` was clean. Not traced. A live upgrade fails a running `quota set` or `quota delete`.
 - [Quotas](quotas.md): `quota check --repair` cannot correct an account that keeps changing.
   After damage to the quota table or a slot table, the counters are wrong until a repair. A hard-linked file [stays unlimited](bugs/deleted_quota_exempts_linked_file.md) if its quota is deleted after its other tree has got one.
 
@@ -187,7 +192,6 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 Tester models reported these on a development version whose commits are lost. They are not confirmed on this code, and the list is incomplete.
 
 - Losses: the child of a process that lost its range lock overwrites the new holder's data. A slow uninspectable read into a shared mapping is lost.
-- Wrong answers: `sendfile` gives zeros after a shrink and an append.
 - Commands: wrong advice to run `rollback --to 1.2`. No current message has it.
 
 ## Missed targets
@@ -315,11 +319,11 @@ These were misses or losses then, and have not been measured again. Each link ha
 - No test has the lock value of a bucket with an uncommitted epoch, which a deferred commit can probably still produce.
 - These scenarios [pass without their mechanism](restored-tests.md): `inflated_size_stays_hidden`, `restart_kills_limited_appender`, `mapping_zeroes_append_old_protocol` and `mixed_release_sqlite_loss`.
 - The simulator ends the quarantine of a converted volume once only its reserve is left, so it cannot notice a needless refusal of a join. The chaos verdict counts demotions of healthy nodes, but accepts them.
-- No test shows the `ENOENT` of `link` that the kernel forces. Since the encryption, `MixedVersionTest` does not check that frames have protocol 1.3 after `finalize`.
+- `MixedVersionTest` checks only through a remount that the encrypted frames have protocol 1.3 after `finalize`.
 - No test reaches the wait for the thread of a killed worker, or that of the first `open` for a `stat`.
-- `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned.
+- `cached_size_test` exempts a refetch from its zeroing invariant until the daemon knows that a truncation has returned. That case is an expected failure.
 - `refused_ring_write_truncates` reaches the endless `EINTR` at the end of an earlier write in only 1% of its runs.
-- The handover sections `fuse.process_lineage`, `fuse.watched_pages`, `fuse.immutable_files` and `fuse.program_versions` have no golden bytes.
+- The golden bytes of the handover section `fuse.watched_pages` have no watched page.
 - No test reaches a congested slot table, a deferred adoption, or the refusal of files that have been open since release 1.1 ([upgrade path](upgrade-path-1.3.md)).
 - No test covers the growth of the prefetch window, or the lease and version checks of
   forwarded reads. Streams have not run on a block device, and their test depends on the speed of the machine: it times out under ThreadSanitizer.
