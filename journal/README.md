@@ -100,6 +100,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [format-2-records](format-2-records.md): The inode, lock values and system files of disk format 2
 - [format-conversion](format-conversion.md): Converting a mounted volume to disk format 2
 - [verification-1.3](verification-1.3.md): The runs, the cost and the second reading of the fixes of 1.3
+- [verification-1.3.1](verification-1.3.1.md): The sanitizer runs and SAN scenarios of 1.3.1
 - [upgrade-1.3](upgrade-1.3.md): The whole cycle from 1.2.1 to disk format 2 under the main job
 - [upgrade-path-1.3](upgrade-path-1.3.md): Retiring protocol 1.1 and the releases before 1.2.1
 - [mount-compatibility](mount-compatibility.md): 32-bit listings, access times, containers and thaws
