@@ -6,9 +6,9 @@
 
 **Cause:** The maintenance of the space pools runs some time after the write. A node also merges its usage into the quota table only periodically, or when another node collects it.
 
-**Fix:** Once the background changes are suspended, a freezing node merges its usage and returns its pools to the groups, so neither has work left. It prefetches no quota grant until the thaw.
+**Fix:** Once the background changes are suspended, a freezing node merges its usage, and the maintenance of its pools pauses ([a first version](large_removal_fails_freeze.md) emptied them). It prefetches no quota grant until the thaw.
 A permit of the `BackgroundGate` for both was rejected: the running calls of other nodes, for which the freeze waits, can need a merge or a return.
 
-**Cost:** Each freeze empties the pools of all nodes, as a full volume does, and the first changes after the thaw refill them. Nothing changes outside a freeze.
+**Cost:** A freeze waits for the merge. Nothing changes outside a freeze.
 
 **Test:** `regressions/backup/recent_write_changes_frozen_volume.py` and `quota_list_changes_frozen_volume.py`.

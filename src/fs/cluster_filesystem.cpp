@@ -196,10 +196,13 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
   Task<Result<>> flush_accounting() override {
     co_await quotas_.merge_own_usage();  // Can claim a record.
-    co_await space_.wait_for_pool_return();
+    co_await space_.wait_for_maintenance();
     co_return {};
   }
-  void resume_background_changes() override { volume_.background_gate.open(); }
+  void resume_background_changes() override {
+    volume_.background_gate.open();
+    space_.request_maintenance();
+  }
 
   Task<Result<>> commit_deferred_writes() override {
     return files_.get_deferred_writes().commit_all_files();

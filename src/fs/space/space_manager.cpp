@@ -167,13 +167,11 @@ Task<Result<>> SpaceManager::return_surplus_blocks() {
   co_return {};
 }
 
-Task<> SpaceManager::wait_for_pool_return() {
-  is_return_requested_ = true;
-  request_maintenance();
+Task<> SpaceManager::wait_for_maintenance() {
   while (is_return_requested_) {
     co_await return_started_.wait();
   }
-  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();  // Held during the return.
+  const Mutex::Guard refill_guard = co_await refill_mutex_.lock();  // Held during each step.
 }
 
 Task<Result<>> SpaceManager::stop() {
@@ -823,6 +821,9 @@ Task<Result<>> SpaceManager::balance_pools() {
     is_in_demand_ = {};
     co_return co_await return_all();
   }
+  if (volume_.background_gate.is_closed()) {
+    co_return {};
+  }
   if (has_surplus()) {
     CO_TRY(
         co_await return_blocks(block_batch_size_ * kMaxBatchesPerPool / 2, kMaxFragmentCount / 2));
@@ -841,9 +842,12 @@ Task<Result<>> SpaceManager::balance_pools() {
   co_return {};
 }
 
+// During a freeze it does only what a call can wait for: a requested return, and the space lock.
 Task<> SpaceManager::run_maintenance() {
+  const BackgroundGate& gate = volume_.background_gate;
   while (true) {
-    if (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus() ||
+    if ((!gate.is_closed() &&
+         (is_low(UnitKind::kBlock) || is_low(UnitKind::kRecord) || has_surplus())) ||
         has_unlocked_units() || is_return_requested_) {
       if (const Result<> result = co_await balance_pools(); !result) {
         if (result.error().code != ENOSPC && result.error().code != kErrorFenced) {
@@ -856,7 +860,7 @@ Task<> SpaceManager::run_maintenance() {
       // A failure of this node would withhold what may be the last free blocks.
       const bool is_active =
           co_await maintenance_wakeup_.wait_until(volume_.get_loop().get_time() + kIdlePoolTimeout);
-      is_return_requested_ |= !is_active;
+      is_return_requested_ |= !is_active && !gate.is_closed();
     } else if (blocks_.get_quarantined_count() > 0) {
       co_await maintenance_wakeup_.wait_until(volume_.get_loop().get_time() + 500ms);
     } else {

@@ -44,9 +44,11 @@ class SpaceManager : private LockHooks {
   void begin_stop();
   // Returns the blocks of a large removal to the groups. Other operations can run meanwhile.
   Task<Result<>> return_surplus_blocks();
-  // Has the maintenance return all unused space to the groups, which leaves it no work until the
-  // next change. The caller may be cancelled.
-  Task<> wait_for_pool_return();
+  // Requires a closed BackgroundGate. Returns when the maintenance of the pools has paused. The
+  // caller may be cancelled.
+  Task<> wait_for_maintenance();
+  // Also call it when the BackgroundGate opens.
+  void request_maintenance() { maintenance_wakeup_.notify_all(); }
   // Ends the background work and returns all unused space to the groups.
   Task<Result<>> stop();
 
@@ -191,7 +193,6 @@ class SpaceManager : private LockHooks {
   [[nodiscard]] bool is_table_congested(SpacePriority priority) const;
   Task<Result<>> wait_for_table_capacity(SpacePriority priority);
 
-  void request_maintenance() { maintenance_wakeup_.notify_all(); }
   bool is_low(UnitKind kind);
   bool has_surplus();
   bool has_unlocked_units();
