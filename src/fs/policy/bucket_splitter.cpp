@@ -110,7 +110,9 @@ Task<Result<>> BucketSplitter::split_wide_buckets(InodeId id, uint32_t max_width
 }
 
 Task<Result<LockedDirectory>> BucketSplitter::lock_for_maintenance(InodeId id) {
-  for (Duration timeout = kMinIndexTimeout; !volume_.view->has_unreachable_node(); timeout *= 2) {
+  for (Duration timeout = kMinIndexTimeout;
+       !volume_.view->has_unreachable_node() && !volume_.background_gate.is_closed();
+       timeout *= 2) {
     count_probe("fs.maintenance_lock_requested");
     Result<LockedDirectory> locked = co_await directories_.lock(id, LockMode::kExclusive, timeout);
     if (locked || locked.error().code != ETIMEDOUT) {

@@ -29,6 +29,7 @@ class BucketSplitter {
                                    SpacePriority priority, std::vector<RecordClaim>* spare_records);
   // Takes the index lock in EX, or fails with EAGAIN once a node is unreachable. That node keeps
   // its mode until its recovery, and all users of the directory would queue behind the request.
+  // It also fails once a freeze has begun, which waits for the caller.
   Task<Result<LockedDirectory>> lock_for_maintenance(InodeId id);
 
  private:

@@ -30,7 +30,12 @@ Duration apply_backoff(Duration duration, uint32_t retry_count) {
   return duration * (1U << std::min(retry_count, kMaxBackoffExponent));
 }
 
-Task<> log_failure(InodeId id, Task<Result<>> task) {
+// Every such task is an optimization, so none runs during a freeze.
+Task<> run_maintenance_task(BackgroundGate& gate, InodeId id, Task<Result<>> task) {
+  const BackgroundGate::Permit change = gate.try_acquire_permit();
+  if (!change) {
+    co_return;
+  }
   const Result<> result = co_await task;
   const int code = result ? 0 : result.error().code;
   if (code != 0 && code != ESTALE && code != ENOSPC && code != EAGAIN && code != kErrorFenced) {
@@ -49,7 +54,7 @@ DirectorySharing::DirectorySharing(Volume& volume, SpaceManager& space, Director
       tasks_(volume.get_loop()) {}
 
 void DirectorySharing::start_task(InodeId id, Task<Result<>> task) {
-  tasks_.spawn(log_failure(id, std::move(task)));
+  tasks_.spawn(run_maintenance_task(volume_.background_gate, id, std::move(task)));
 }
 
 // All writers of a directory notice the need for maintenance at about the same time, and each EX
@@ -273,6 +278,9 @@ Task<> DirectorySharing::run_idle_checks() {
   EventLoop& loop = volume_.get_loop();
   while (!last_change_times_.empty()) {
     co_await sleep_for(loop, kIdleDuration / 8);
+    if (volume_.background_gate.is_closed()) {
+      continue;
+    }
     std::erase_if(last_change_times_, [&](const auto& entry) {
       const bool is_due = loop.get_time() > entry.second + kIdleDuration;
       if (is_due && !volume_.view->has_unreachable_node()) {
