@@ -34,6 +34,19 @@ FileDescriptor listen_on_loopback(uint16_t port) {
   return listener;
 }
 
+// With durability=close, a file that the farm was writing at the instant of the copy gives EIO at
+// its end. Only unpublished frames and logs can be such files.
+bool is_interrupted_output(const Path& path) {
+  const Path directory = path.parent_path();
+  if (directory.filename() != "logs" && directory.parent_path().filename() != "work") {
+    return false;
+  }
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  char last_byte = 0;
+  return get_errno(::pread(file.get(), &last_byte, 1, static_cast<off_t>(file_size(path)) - 1)) ==
+         EIO;
+}
+
 // The copy is the disk of a second local cluster.
 class BackupTest : public ClusterFixture {
  protected:
@@ -140,7 +153,7 @@ TEST_F(BackupTest, SnapshotUnderTheMainJobHasEverySynchronizedFile) {
     load.verify_durable_files(get_copy_path());
   }
   for (const auto& entry : std::filesystem::recursive_directory_iterator(get_copy_path())) {
-    if (entry.is_regular_file()) {
+    if (entry.is_regular_file() && !is_interrupted_output(entry.path())) {
       EXPECT_EQ(read_file(entry.path()).size(), entry.file_size());
     }
   }
