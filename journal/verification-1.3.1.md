@@ -11,9 +11,10 @@ There was no memory error, and [one overflow](bugs/endless_lease_overflows.md), 
 
 | Run | Commit | Passed | Other results |
 |---|---|---|---|
-| C++ tests, one instance of each first | `e041bca3` | 2,198 of about 3,900 | 36 were stopped at a timeout, of 300 s at first and of 45 s later, without a report. 4 skipped themselves. Five failed, of which four count as passed after their fixes |
+| C++ tests, one instance of each first | `e041bca3` | 2,610 of about 3,900 | 48 were stopped at a timeout, of 300 s at first and of 45 s later, without a report. 4 skipped themselves. Five failed, of which four count as passed after their fixes. Two more started during a relink, and passed when repeated |
 | Regression and limit scenarios | `e041bca3` | 439 of 754 | Three failed |
-| Those that had changed since, and further ones | `2c27fc45` | 41 | None |
+| Those that had changed since, and further ones | `2c27fc45` | 63 | None |
+| The same | `fedccd35` | 35 | None |
 
 In the last quarter of their run, the C++ tests that start `rollfs` used that of a later commit.
 
