@@ -50,12 +50,19 @@ bool find_file_link(const Path& directory, pid_t process_id,
   return false;
 }
 
-// MountWorker has descriptors of the files in use.
+// False for a thread that has exited.
+bool has_other_executable(const Path& task) {
+  std::error_code error;
+  return !std::filesystem::equivalent(task / "exe", "/proc/self/exe", error) &&
+         (std::filesystem::exists(task / "exe", error) || error);
+}
+
+// MountWorker has descriptors of the files in use. After a crash of the daemon, a blocked thread of
+// the killed worker can keep them.
 bool is_mount_worker(const Path& directory) {
   std::string command;
-  std::error_code error;
   return std::getline(std::ifstream(directory / "comm"), command) && command == "rollfs-worker" &&
-         std::filesystem::equivalent(directory / "exe", "/proc/self/exe", error);
+         std::ranges::none_of(list_proc_directory(directory / "task"), has_other_executable);
 }
 
 // False for a link to a working directory or a program, and for a descriptor with O_PATH.

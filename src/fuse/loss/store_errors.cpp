@@ -34,11 +34,25 @@ void StoreErrors::record_lost_stores(KernelInodeId inode, const Error& error) {
 }
 
 void StoreErrors::record_failed_stores(KernelInodeId inode, const Error& error) {
-  record_possible_loss(table_.get_inode(inode).id);
+  record_member_loss(table_.get_inode(inode).id);
   record_lost_stores(inode, error);
 }
 
 void StoreErrors::record_possible_loss(InodeId id) {
+  // After has_lost_data(), a new entry in `losses_` would also fail closes and page faults.
+  if (const KernelInodeId inode = table_.find_inode(id); inode != 0 && !has_lost_data(inode)) {
+    record_descriptor_error(inode, EIO);
+  }
+  record_member_loss(id);
+}
+
+void StoreErrors::record_descriptor_error(KernelInodeId inode, int error_code) {
+  losses_[inode] = {.error_code = error_code,
+                    .handle_limit = table_.get_inode(inode).next_handle_number};
+  publish_loss(inode);
+}
+
+void StoreErrors::record_member_loss(InodeId id) {
   add_unreported_loss(id, {EIO, /*includes_data=*/true});
   start_sharing(id, std::nullopt);
 }
@@ -48,9 +62,7 @@ void StoreErrors::record_loss(InodeId id, KernelInodeId inode, UnreportedLoss lo
     if (loss.includes_data) {
       inodes_with_lost_stores_.insert(inode);
     }
-    losses_[inode] = {.error_code = loss.error_code,
-                      .handle_limit = table_.get_inode(inode).next_handle_number};
-    publish_loss(inode);
+    record_descriptor_error(inode, loss.error_code);
   }
   if (inode == table_.find_inode(id)) {  // Else the file is freed.
     add_unreported_loss(id, loss);

@@ -67,7 +67,8 @@ class StoreErrors {
   void record_lost_stores(KernelInodeId inode, const Error& error);
   // Records the loss of acknowledged writes, which is reported like one of stores.
   void record_lost_writes(InodeId id) { record_loss(id, table_.find_inode(id), {EIO, true}); }
-  // Records a loss of data that only the next FSYNC, and until then RENAME and LINK, report.
+  // Records a loss of data that only the next FSYNC of each open descriptor reports, and RENAME and
+  // LINK until the first one.
   void record_possible_loss(InodeId id);
   // A process that can have stored learns nothing of the recorded loss. So reads of the file fail,
   // from now or from the rejoin on. With `overrides_report`, also if an FSYNC has reported the
@@ -186,6 +187,10 @@ class StoreErrors {
   void initialize_tag(uint32_t& tag, uint64_t key);
   // `inode` is 0 if the kernel does not know `id`.
   void record_loss(InodeId id, KernelInodeId inode, UnreportedLoss loss);
+  // Makes take_error() fail once for each descriptor of `inode` that is open now.
+  void record_descriptor_error(KernelInodeId inode, int error_code);
+  // Records and shares an unreported loss of data of the present incarnation.
+  void record_member_loss(InodeId id);
   void add_unreported_loss(InodeId id, UnreportedLoss loss);
   void clear_unreported_loss(InodeId id, KernelInodeId inode);
   void publish_unreported_loss(InodeId id);

@@ -186,14 +186,28 @@ void PageWriter::finish_close(const Request& request) {
   }
 }
 
+void PageWriter::reject_close(const Request& request, int error_code) {
+  send_close_error(
+      request.header.nodeid,
+      {request.header.unique, request.get_argument<fuse_flush_in>().fh, request.header.pid},
+      error_code);
+}
+
 void PageWriter::send_close_reply(KernelInodeId inode, const DeferredClose& close) {
   if (const Result<> result = errors_.check_descriptor(inode, close.file_handle); result) {
     channel_.send_reply(close.request_id, {});
-  } else if (errors_.has_lost_mapped_stores(inode)) {
-    ++checked_close_count_;
-    loss_checks_.spawn(fail_close(inode, close, result.error().code));
   } else {
-    channel_.send_error(close.request_id, result.error().code);
+    send_close_error(inode, close, result.error().code);
+  }
+}
+
+void PageWriter::send_close_error(KernelInodeId inode, const DeferredClose& close, int error_code) {
+  if (errors_.has_lost_mapped_stores(inode) &&
+      !errors_.check_descriptor(inode, close.file_handle)) {
+    ++checked_close_count_;
+    loss_checks_.spawn(fail_close(inode, close, error_code));
+  } else {
+    channel_.send_error(close.request_id, error_code);
   }
 }
 

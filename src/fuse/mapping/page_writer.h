@@ -42,6 +42,8 @@ class PageWriter {
 
   // Replies to the FLUSH `request` once the queued pages of its file are written or lost.
   void finish_close(const Request& request);
+  // Fails the FLUSH `request`, after StoreErrors::record_failed_close() if that applies.
+  void reject_close(const Request& request, int error_code);
 
   [[nodiscard]] FuseChannel get_channel() const { return channel_; }
   [[nodiscard]] bool is_idle() const {
@@ -88,6 +90,7 @@ class PageWriter {
   void send_withheld_reply(KernelInodeId inode, WriteQueue& queue);
   void send_replies(WriteQueue& queue, uint64_t last_batch);
   void send_close_reply(KernelInodeId inode, const DeferredClose& close);
+  void send_close_error(KernelInodeId inode, const DeferredClose& close, int error_code);
   Task<> fail_close(KernelInodeId inode, DeferredClose close, int error_code);
   void finish_batch(KernelInodeId inode, WriteQueue& queue, uint64_t batch);
   Task<> collect_pages(KernelInodeId inode, const WriteQueue& queue);

@@ -143,9 +143,9 @@ void KernelSession::close_descriptor(RequestIterator request) {
   const bool may_ignore_loss = writable_pages_.record_close(*request);
   file_locks_.record_close(*request);
   if (const Result<> result = lost_locks_.record_close(*request); !result && !may_ignore_loss) {
-    channel_.send_error(request->header.unique, result.error().code);
+    page_writer_.reject_close(*request, result.error().code);
   } else if (failed_appends_.take_error(*request)) {
-    channel_.send_error(request->header.unique, EIO);
+    page_writer_.reject_close(*request, EIO);
   } else if (prepare_close(inode) || may_ignore_loss ||
              store_errors_.get_reports().get_written_end(*request) > 0) {
     request->ignores_timeout = may_ignore_loss;  // The exit would discard the error.
@@ -174,7 +174,7 @@ void KernelSession::finish_close(const Request& request) {
   if (const uint64_t handle = request.get_argument<fuse_flush_in>().fh;
       store_errors_.has_lost_data(inode) && handle != kWorkerFileHandle &&
       decode_file_handle(handle).loss_count != table_.get_inode(inode).loss_count) {
-    channel_.send_error(request.header.unique, EIO);
+    page_writer_.reject_close(request, EIO);
   } else {
     page_watcher_.finish_close(request);
   }

@@ -397,7 +397,11 @@ void KernelSession::send_error(const Request& request, int error_code) {
   if (reported_code == EIO || get_pending_request(request).state == RequestState::kAbandoned) {
     metadata_cache_.revoke_changed_names(request);
   }
-  channel_.send_error(request.header.unique, reported_code);
+  if (request.header.opcode == FUSE_FLUSH) {
+    page_writer_.reject_close(request, reported_code);
+  } else {
+    channel_.send_error(request.header.unique, reported_code);
+  }
 }
 
 void KernelSession::undo_lookup(Request& request) {
