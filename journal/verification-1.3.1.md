@@ -14,7 +14,7 @@ There was no memory error, and [one overflow](bugs/endless_lease_overflows.md), 
 | C++ tests, one instance of each first | `e041bca3` | 2,610 of about 3,900 | 48 were stopped at a timeout, of 300 s at first and of 45 s later, without a report. 4 skipped themselves. Five failed, of which four count as passed after their fixes. Two more started during a relink, and passed when repeated |
 | Regression and limit scenarios | `e041bca3` | 439 of 754 | Three failed |
 | Those that had changed since, and further ones | `2c27fc45` | 63 | None |
-| The same | `fedccd35` | 35 | None |
+| The same | `fedccd35` | 35 | `failed_repair_frees_owned_blocks` was stopped after 405 s, with a busy daemon and no report |
 
 In the last quarter of their run, the C++ tests that start `rollfs` used that of a later commit.
 
