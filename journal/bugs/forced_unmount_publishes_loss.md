@@ -8,10 +8,10 @@
 so the owner of LMDB's lock file still passed for a member, and no recovery ran.
 
 **Fix:** A flush that ends after an abort leaves what a failure of the node would: it records the intent as a loss, and replaces its own ownership by one that no member has.
-An ordinary unmount ends the connection too, and can discard the RELEASE of an unmapped file. So that applies only if the mount is still attached, or a process maps the file.
+An ordinary unmount ends the connection too, and can discard the RELEASE of an unmapped file. So the loss is recorded only if the mount is still attached, or a process maps the file.
 
-**Still open:** after `umount --force --lazy`, nothing is recorded if the job exits before the scan, or if the daemon runs without root.
+**Still open:** after `umount --force --lazy`, no loss is recorded if the job exits before the scan, or if the daemon runs without root.
 
-**Cost:** One `poll` per flush of writable pages. As [after a kill](dead_reader_of_mapping_blocks_rename.md), the `rename` also fails if the pages were clean.
+**Cost:** Two calls of `poll` per flush of writable pages. As [after a kill](dead_reader_of_mapping_blocks_rename.md), the `rename` also fails if the pages were clean.
 
 **Test:** `forced_unmount_publishes_loss.py` and `lmdb_forced_unmount_hides_commit.py` in `regressions/mapping/`.

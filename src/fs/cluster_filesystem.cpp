@@ -726,8 +726,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return losses_.block_reads_after_loss(id);
   }
 
-  Task<Result<>> abandon_pages(InodeId id) override {
-    CO_TRY(co_await losses_.abandon_pages(id));
+  Task<Result<>> abandon_pages(InodeId id, bool is_loss) override {
+    CO_TRY(co_await losses_.abandon_pages(id, is_loss));
+    if (!is_loss) {
+      co_return {};
+    }
     co_return co_await flag_ancestors(services_, id);
   }
 

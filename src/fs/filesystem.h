@@ -541,9 +541,9 @@ class Filesystem {
   virtual Task<Result<>> withdraw_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
     co_return {};
   }
-  // Precedes unpin_file() if the kernel keeps pages that it can no longer write back. Other nodes
-  // then treat the file as if this node had failed.
-  virtual Task<Result<>> abandon_pages(InodeId /*id*/) { co_return {}; }
+  // Precedes unpin_file() if the kernel can no longer write pages back. Other nodes then recover
+  // shared memory as if this node had failed. With `is_loss`, a write intent becomes a loss.
+  virtual Task<Result<>> abandon_pages(InodeId /*id*/, bool /*is_loss*/) { co_return {}; }
 
   // Makes rename() and link() of the file fail with EIO on every node. That lasts until it is
   // truncated to size 0, the loss is acknowledged, or synchronize() has failed too on a node where

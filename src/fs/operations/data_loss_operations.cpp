@@ -71,7 +71,7 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
 }
 
 // The node stays a member for a while, so SharedMemoryRecovery needs an owner that is none.
-Task<Result<>> DataLossOperations::abandon_pages(InodeId id) {
+Task<Result<>> DataLossOperations::abandon_pages(InodeId id, bool is_loss) {
   constexpr uint64_t kUnusedIncarnation = UINT32_MAX;
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   const bool has_intent = inode->own_write_intent.has_value();
@@ -79,7 +79,7 @@ Task<Result<>> DataLossOperations::abandon_pages(InodeId id) {
   if (inode->get_fields().owners.writer == volume_.get_node_id()) {
     inode->modify_unversioned_fields().owners.writer.incarnation = kUnusedIncarnation;
   }
-  if (has_intent) {
+  if (is_loss && has_intent) {
     inode->set_data_loss(DataLoss::kUnreported);
   }
   co_return co_await volume_.log.commit();

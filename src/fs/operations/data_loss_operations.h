@@ -14,7 +14,7 @@ class DataLossOperations {
   // See Filesystem.
   Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag, IntentKind kind);
   Task<Result<>> record_data_loss(InodeId id, std::optional<Timestamp> failure_time);
-  Task<Result<>> abandon_pages(InodeId id);
+  Task<Result<>> abandon_pages(InodeId id, bool is_loss);
   Task<Result<>> block_reads_after_loss(InodeId id);
   Task<Result<>> acknowledge_data_loss(InodeId id);
   Task<Result<LostFileState>> inspect_lost_file(InodeId id);

@@ -62,7 +62,7 @@ void StoreErrors::withdraw_write_intent(InodeId id) {
 void StoreErrors::abandon_pages(InodeId id) {
   if (filesystem_ != nullptr) {
     log_warning("the abort of the mount may have lost stores to inode {}", id.number);
-    start_call(filesystem_->abandon_pages(id));
+    start_call(filesystem_->abandon_pages(id, /*is_loss=*/true));
   }
 }
 

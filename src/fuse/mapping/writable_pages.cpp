@@ -5,10 +5,11 @@
 #include <unistd.h>
 
 #include "base/probe.h"
-#include "fuse/caller/process_scan.h"
+#include "fuse/caller/process_files.h"
 #include "fuse/caller/thread_sampling.h"
 #include "node/mount_table.h"
 #include "runtime/combinators.h"
+#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -25,6 +26,17 @@ constexpr Duration kWriteBackTimeout = 1s;
 
 bool allows_stores(uint32_t open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
 
+// Blocks like list_file_mappings().
+std::set<RecordNumber> list_mapped_inodes(dev_t device) {
+  std::set<RecordNumber> inode_numbers;
+  for (const std::filesystem::path& directory : list_proc_directory("/proc")) {
+    for (const FileMapping& mapping : list_file_mappings(directory, device)) {
+      inode_numbers.insert(mapping.inode_number);
+    }
+  }
+  return inode_numbers;
+}
+
 }  // namespace
 
 // The cancelled tasks must not call `forget_inode`, whose target may be destroyed already.
@@ -36,6 +48,7 @@ void WritablePages::attach_filesystem(Filesystem& filesystem) {
 }
 
 void WritablePages::detach_filesystem() {
+  abandon_calls_.cancel_all();
   filesystem_ = nullptr;
   signal_blocked_processes();
   services_.writer.detach_filesystem();
@@ -250,22 +263,36 @@ Task<> WritablePages::flush_all() {
     flushes.push_back(flush_and_unpin_file(inode));
   }
   std::ignore = co_await run_all(services_.loop, std::move(flushes), kMaxConcurrentFlushCount);
+  co_await abandon_calls_.join();
   co_await services_.errors.join();
 }
 
 Task<> WritablePages::run_flush(FileReference file) {
+  if (has_disconnected_pages(*file)) {
+    co_await scan_use_after_abort();  // The invalidation can end the processes with SIGBUS.
+  }
   if (file->state != PageState::kNone) {
     count_probe("fuse.writable_pages_flushed");
     co_await try_write_back_pages(*file, Filesystem::kMaxAtomicStoreSize + 1);
     co_await services_.pages.drop_all_pages(file->inode);
     co_await collect_stores(*file);
   }
-  if (file->state != PageState::kNone && has_writable_descriptor(file->inode) &&
-      !services_.writer.get_channel().is_connected() && co_await is_used_after_abort(*file)) {
-    // The write intent of an earlier incarnation stays.
-    services_.errors.abandon_pages(services_.table.get_inode(file->inode).id);
-  } else if (file->state == PageState::kLost) {
-    services_.errors.withdraw_write_intent(services_.table.get_inode(file->inode).id);
+  const InodeId id = services_.table.get_inode(file->inode).id;
+  bool is_loss = false;
+  if (has_disconnected_pages(*file)) {
+    co_await scan_use_after_abort();
+    is_loss =
+        use_after_abort_.is_mount_attached || use_after_abort_.mapped_inodes.contains(id.number);
+    if (is_loss) {
+      services_.errors.abandon_pages(id);
+    } else if (filesystem_ != nullptr) {
+      // Shared memory needs its recovery even if the abort has ended its users before the scan.
+      abandon_calls_.spawn_inline(then(filesystem_->abandon_pages(id, /*is_loss=*/false),
+                                       [](const Result<>&) { return Task<>(); }));
+    }
+  }
+  if (file->state == PageState::kLost && !is_loss) {
+    services_.errors.withdraw_write_intent(id);
   }
   file->state = PageState::kNone;
   file->data_end = 0;
@@ -277,14 +304,29 @@ Task<> WritablePages::run_flush(FileReference file) {
   file->changed.notify_all();
 }
 
+bool WritablePages::has_disconnected_pages(const File& file) const {
+  return file.state != PageState::kNone && has_writable_descriptor(file.inode) &&
+         !services_.writer.get_channel().is_connected();
+}
+
 // An ordinary unmount also ends the connection, and can discard the RELEASE of an unmapped file.
-Task<bool> WritablePages::is_used_after_abort(const File& file) const {
-  if (list_rollfs_devices().contains(services_.device_number)) {
-    co_return true;
+Task<> WritablePages::scan_use_after_abort() {
+  const auto guard = co_await abort_scan_mutex_.lock();
+  if (std::exchange(has_scanned_after_abort_, true)) {
+    co_return;
   }
-  co_return ::geteuid() == 0 && co_await run_process_scan(std::bind_front(
-                                    may_be_mapped_by_any_process, services_.device_number,
-                                    services_.table.get_inode(file.inode).id.number));
+  use_after_abort_.is_mount_attached = list_rollfs_devices().contains(services_.device_number);
+  if (use_after_abort_.is_mount_attached || ::geteuid() != 0) {
+    co_return;
+  }
+  const auto inodes = std::make_shared<std::set<RecordNumber>>();
+  const std::function<bool()> scan = [inodes, device = services_.device_number] {
+    *inodes = list_mapped_inodes(device);
+    return true;
+  };
+  if (co_await run_process_scan(scan)) {
+    use_after_abort_.mapped_inodes = std::move(*inodes);
+  }
 }
 
 Task<Result<>> WritablePages::commit_stores(KernelInodeId inode) {

@@ -211,6 +211,12 @@ class WritablePages {
     size_t pruning_count = 0;  // The size of `process_ids` at which exited ones are removed.
   };
 
+  // Shows which files can have had dirty pages at the end of the connection.
+  struct UseAfterAbort {
+    bool is_mount_attached = false;
+    std::set<RecordNumber> mapped_inodes;
+  };
+
   // Holds one lookup count.
   struct File {
     [[nodiscard]] bool needs_flush() const { return state != PageState::kNone || is_flushing; }
@@ -282,8 +288,10 @@ class WritablePages {
   void start_flush(File& file);
   Task<Result<>> flush_and_unpin_file(KernelInodeId inode);
   Task<> run_flush(FileReference file);
-  // Call it after the end of the connection. Yields true if the file can still have dirty pages.
-  [[nodiscard]] Task<bool> is_used_after_abort(const File& file) const;
+  // True if the connection has ended while `file` has pages and a writable descriptor.
+  [[nodiscard]] bool has_disconnected_pages(const File& file) const;
+  // Call it after the end of the connection. Only the first call sets `use_after_abort_`.
+  Task<> scan_use_after_abort();
   Task<> run_recall(FileReference file);
   Task<> wait_for_first_reader(const File& file) const;
   // As flush_file(), but keeps the pages of a large file.
@@ -306,9 +314,13 @@ class WritablePages {
   bool is_destroyed_ = false;
   bool is_frozen_ = false;
   Mutex eviction_mutex_;
+  Mutex abort_scan_mutex_;
+  bool has_scanned_after_abort_ = false;
+  UseAfterAbort use_after_abort_;
   // While the node has no lease: the processes whose munmap() of each file would wait.
   std::map<KernelInodeId, std::vector<pid_t>> blocked_processes_;
   MappingScanner mapping_scanner_{services_.workers, services_.device_number};
+  TaskScope abandon_calls_{services_.loop};
   TaskScope tasks_;
   TaskScope expiry_tasks_{services_.loop};
   TaskScope periodic_flush_{services_.loop};
