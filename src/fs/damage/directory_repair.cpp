@@ -19,8 +19,7 @@ constexpr int kMaxIncompleteRecountCount = 15;
 using NameCounts = std::map<InodeId, uint32_t>;
 
 // Without a link for each name, the removal of the others would free the file.
-Task<Result<>> add_missing_links(const NamespaceServices& services, const NameCounter& counter,
-                                 InodeId id) {
+Task<Result<>> add_missing_links(const NamespaceServices& services, InodeId id, uint32_t count) {
   const Result<LockedInode> inode = co_await services.inodes.lock(id, LockMode::kExclusive);
   if (!inode) {
     co_return inode.error().code == ESTALE ? Result<>() : require_damage(inode.error());
@@ -29,7 +28,7 @@ Task<Result<>> add_missing_links(const NamespaceServices& services, const NameCo
       CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
   if (!(*inode)->is_directory() && (*inode)->get_fields().link_count > 0) {
     log_warning("inode {} may have more names than links; raising its link count", id.number);
-    (*inode)->modify_fields().link_count += counter.get_name_count(id) - counter.get_link_count(id);
+    (*inode)->modify_fields().link_count += count;
     services.volume.kernel_cache.invalidate_attributes(id);
   }
   co_return {};
@@ -81,7 +80,8 @@ class DirectoryRebuilder {
     }
     // The new index lets any caller remove these names, and the repair can end at any later step.
     for (const InodeId file : unconfirmed_inodes_) {
-      CO_TRY(co_await add_missing_links(services_, counter_, file));
+      CO_TRY(co_await add_missing_links(services_, file,
+                                        kept_counts_[file] - confirmed_counts_[file]));
     }
     CO_TRY(co_await replace_index());
     volume_.kernel_cache.invalidate_attributes(id_);
@@ -197,7 +197,8 @@ class DirectoryRebuilder {
 
   void confirm_kept_names() {
     for (const auto& [file, count] : kept_counts_) {
-      if (counter_.get_name_count(file) <= counter_.get_link_count(file)) {
+      if (!inexact_inodes_.contains(file) &&
+          counter_.get_name_count(file) <= counter_.get_link_count(file)) {
         confirmed_counts_[file] = count;
       }
     }
@@ -209,6 +210,25 @@ class DirectoryRebuilder {
     return std::ranges::any_of(lost_ranges_, [key = get_hash_key(entry.hash)](const auto& range) {
       return range.first <= key && key < range.second;
     });
+  }
+
+  // Returns false if the scanned inode `id` can have lost a link since the scan. The count then
+  // lacks a name that the scanned link count includes, which would confirm an outdated entry.
+  Task<Result<bool>> verify_count(InodeId id) {
+    if (!counter_.has_had_hard_links(id)) {
+      co_return true;
+    }
+    const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
+    if (!fields && fields.error().code != ESTALE) {
+      CO_TRY(require_damage(fields.error()));
+      co_return true;
+    }
+    if (fields && fields->link_count > 0 &&
+        !(fields->has_removed_link && counter_.has_changed(id, *fields))) {
+      co_return true;
+    }
+    inexact_inodes_.insert(id);
+    co_return false;
   }
 
   // For an entry that the count does not confirm. This node can have changed the directory since
@@ -243,16 +263,22 @@ class DirectoryRebuilder {
     std::map<InodeId, uint32_t> name_counts;
     for (BucketEntry& entry : std::exchange(bucket.entries, {})) {
       EntryState state = EntryState::kCurrent;
-      if (!counter_.is_scanned(entry.inode) ||
-          ++name_counts[entry.inode] >
-              counter_.count_missing_names(entry.inode, requires_certainty)) {
+      const bool is_missing_name =
+          counter_.is_scanned(entry.inode) &&
+          ++name_counts[entry.inode] <=
+              counter_.count_missing_names(entry.inode, requires_certainty);
+      bool is_confirmed = false;
+      if (is_missing_name) {
+        is_confirmed = CO_TRY(co_await verify_count(entry.inode));
+      }
+      if (!is_confirmed) {
         state = CO_TRY(co_await classify_entry(entry));
       }
       const bool is_unconfirmed = state == EntryState::kUnconfirmed && !requires_certainty;
       if ((state == EntryState::kCurrent || is_unconfirmed) && is_in_lost_range(entry)) {
         if (is_unconfirmed) {
           unconfirmed_inodes_.insert(entry.inode);
-          ++counts.unconfirmed_count;
+          counts.unconfirmed_count += is_missing_name ? 0 : 1;
         }
         bucket.entries.push_back(std::move(entry));
         continue;
@@ -346,6 +372,7 @@ class DirectoryRebuilder {
   std::map<uint64_t, KeptBucket> kept_buckets_;             // By the hash key of their first name.
   uint32_t subdirectory_count_ = 0;
   std::set<InodeId> unconfirmed_inodes_;  // The count neither confirms nor refutes a kept entry.
+  std::set<InodeId> inexact_inodes_;      // Those that verify_count() has rejected.
 };
 
 // Leaves the count on which the new index is based in `counter`.

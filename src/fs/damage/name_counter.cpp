@@ -209,6 +209,11 @@ uint32_t NameCounter::count_missing_names(InodeId id, bool requires_certainty) c
              : 0;
 }
 
+bool NameCounter::has_had_hard_links(InodeId id) const {
+  const ScannedInode& inode = *find_inode(id);
+  return inode.link_count > 1 || inode.has_removed_link != 0;
+}
+
 bool NameCounter::has_changed(InodeId id, const InodeFields& fields) const {
   return find_inode(id)->change_hash != hash_change_time(fields);
 }

@@ -43,6 +43,8 @@ class NameCounter {
   // Returns how many of the names that the scanned inode `id` lacks can have been in the rebuilt
   // directory, or with `requires_certainty` must have been there.
   [[nodiscard]] uint32_t count_missing_names(InodeId id, bool requires_certainty) const;
+  // Returns whether the scanned inode `id` had several links at the scan or earlier.
+  [[nodiscard]] bool has_had_hard_links(InodeId id) const;
   // Compares the present `fields` of the scanned inode `id` with those of the scan.
   [[nodiscard]] bool has_changed(InodeId id, const InodeFields& fields) const;
   // Returns the inodes with fewer names than links, those of find_changed_links(), and the

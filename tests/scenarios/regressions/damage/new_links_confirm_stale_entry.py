@@ -10,6 +10,7 @@ import os
 import sys
 import threading
 import time
+from collections.abc import Callable
 
 from disk_image import flip_bit
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
@@ -35,7 +36,15 @@ def change_file(root: str, stop: threading.Event) -> None:
             os.link(f"{root}/final", f"{directory}/asset")
 
 
-def main() -> int:
+def remove_link(root: str) -> None:
+    remove_entries(f"{root}/shots")
+    assert os.stat(f"{root}/final").st_nlink == 1, "the first repair has raised the link count"
+
+
+def check_repair_during_job(
+    prepare_links: Callable[[str], None], run_job: Callable[[str, threading.Event], None]
+) -> int:
+    """Returns 1 if /final ends with too few links. `prepare_links` must empty /shots."""
     with Cluster(1, "128M") as cluster:
         root, shots, final = (cluster.get_path(0, name) for name in ("", "shots", "final"))
         os.mkdir(shots)
@@ -45,8 +54,7 @@ def main() -> int:
         cluster.control_node(0, "stop")
         buckets, indexes = list_buckets(cluster, directory), list_indexes(cluster, directory)
         assert flip_bits_and_repair(cluster, buckets | indexes) == 0, "the first repair failed"
-        remove_entries(shots)
-        assert os.stat(final).st_nlink == 1, "the first repair has raised the link count"
+        prepare_links(root)
         cluster.control_node(0, "stop")
         for offset in buckets | (list_indexes(cluster, directory) - indexes):
             flip_bit(cluster, offset + DAMAGE_OFFSET)
@@ -55,7 +63,7 @@ def main() -> int:
         run_rollfs("scrub", "start", root, "--repair")
 
         stop = threading.Event()
-        job = threading.Thread(target=change_file, args=(root, stop))
+        job = threading.Thread(target=run_job, args=(root, stop))
         job.start()
         is_rebuilt = wait_until(lambda: get_error(os.listdir, shots) == 0)
         stop.set()
@@ -75,4 +83,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(main)
+    exit_with_verdict(lambda: check_repair_during_job(remove_link, change_file))
