@@ -6,7 +6,7 @@
 
 **Cause:** At the lease expiry, 32 tasks inflate the sizes of the open files. An inflation drops the file's pages, so that of a dirty file waits for its withheld page, and occupies its task.
 
-**Fix:** The files that cannot have dirty pages come first, and [blocked threads](queued_invalidation_releases_exit.md) no longer delay their jobs. Free threads alone did not suffice.
+**Fix:** The files that cannot have dirty pages come first. [More threads](queued_invalidation_releases_exit.md) alone did not suffice.
 
 **Still open:** beyond 32 dirty files, the size of a file with writable pages can be inflated late.
 

@@ -12,6 +12,7 @@ and answered that READ with `EINTR`. The kernel then skips the mutex.
 
 **Still open:** the mutex stays locked if that READ fails otherwise, as at the timeout of a `soft` mount, or if the request memory is full and its INTERRUPT is unread (from reading).
 
-**Cost:** A killed holder of a robust mutex exits only when that page is available, so after the thaw of a freeze.
+**Cost:** A killed holder of a robust mutex exits only when that page is available, so after the thaw of a freeze. On a `soft` mount without its disk, a tester measured 150 s instead of 32 s,
+probably since the exit faults several times. `umount` fails meanwhile.
 
 **Test:** `regressions/mapping/lmdb_kill_during_freeze_blocks.py`.

@@ -11,10 +11,12 @@
 - The event loop got no CPU.
 
 **Fix:** The timeout runs only while each first pass of the file has a thread, and counts polls instead of the time. Early replies continue until the pass ends.
-The pool does not count the threads of withheld pages toward its base size, and grows at once for a pass that supersedes a blocked one.
+
+**Undone:** a929eb17 also added two threads to the pool for each withheld page, and one at once for a superseding pass. They ran the scans of `/proc` instead, about 50 at once, and `lease_expiry_starts_scan_per_file` failed.
+Counting only the running jobs still gave up to 26. Both scenarios pass without those threads.
 
 **Still possible:** a thread that gets no CPU for 1 s in the middle of a pass.
 
-**Cost:** A node with withheld pages starts its threads sooner. Their bound is unchanged. Scratch files without a mapping do not reach this code.
+**Cost:** Jobs that are deadlocked in `ftruncate` are released in batches, not all after 1 s: a tester measured about 25 per second, with the larger pool. Scratch files without a mapping do not reach this code.
 
 **Test:** `regressions/mapping/queued_invalidation_releases_exit.py`.

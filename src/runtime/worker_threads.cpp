@@ -80,7 +80,7 @@ std::shared_ptr<WorkerThreads::Job> WorkerThreads::queue_job(std::function<void(
   exited_threads_.clear();
   queue_.insert(is_unblocking ? queue_.begin() : queue_.end(),
                 {job, std::move(function), is_unblocking});
-  if (lacks_thread() && threads_.size() < (is_unblocking ? kMaxThreadCount : base_count_)) {
+  if (lacks_thread() && threads_.size() < kBaseThreadCount) {
     add_thread();
   }
   if (lacks_thread() && stall_monitor_.get_task_count() == 0) {
@@ -89,13 +89,6 @@ std::shared_ptr<WorkerThreads::Job> WorkerThreads::queue_job(std::function<void(
   lock.unlock();
   job_queued_.notify_one();
   return job;
-}
-
-void WorkerThreads::set_blocked_thread_count(size_t count) {
-  const std::scoped_lock lock(mutex_);
-  base_count_ = std::min(kBaseThreadCount + count, kMaxThreadCount - kReservedThreadCount);
-  while (lacks_thread() && threads_.size() < base_count_ && add_thread()) {
-  }
 }
 
 Task<> WorkerThreads::join() {
@@ -145,7 +138,7 @@ void WorkerThreads::run_jobs(ThreadList::iterator thread) {
       finished->is_finished_ = true;
       finished->finished_.notify_all();
     });
-    if (!is_stopping_ && !lacks_thread() && threads_.size() > base_count_) {
+    if (!is_stopping_ && !lacks_thread() && threads_.size() > kBaseThreadCount) {
       exited_threads_.splice(exited_threads_.end(), threads_, thread);
       return;
     }

@@ -52,11 +52,8 @@ class WorkerThreads {
 
   // `function` runs to its end even if nobody waits for the job.
   std::shared_ptr<Job> start_job(std::function<void()> function);
-  // The same for a job that blocked ones wait for. It precedes the queued jobs, and the pool grows
-  // for it at once.
+  // The same for a job that blocked ones wait for. It precedes the queued jobs.
   std::shared_ptr<Job> start_unblocking_job(std::function<void()> function);
-  // Adds `count` to kBaseThreadCount, so that the jobs that are known to block delay no others.
-  void set_blocked_thread_count(size_t count);
   // Returns when no job is queued or running.
   Task<> join();
 
@@ -93,7 +90,6 @@ class WorkerThreads {
   std::deque<QueuedJob> queue_;
   ThreadList threads_;
   ThreadList exited_threads_;
-  size_t base_count_ = kBaseThreadCount;
   size_t idle_thread_count_ = 0;
   uint64_t started_job_count_ = 0;
   bool is_stopping_ = false;

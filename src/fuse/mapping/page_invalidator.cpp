@@ -13,7 +13,6 @@ namespace {
 // How long a pass runs before it is suspected of waiting for a new READ.
 constexpr Duration kStallTimeout = 1ms;
 constexpr size_t kMaxBackgroundTaskCount = 8;
-constexpr size_t kThreadsPerWithheldRange = 2;
 
 // Both arguments are sorted.
 std::vector<FileRange> intersect_ranges(const std::vector<FileRange>& first_ranges,
@@ -155,14 +154,8 @@ bool PageInvalidator::is_collecting(KernelInodeId inode) const {
   return has_unfinished_pass(inode) && !invalidations_.at(inode).is_stalled;
 }
 
-void PageInvalidator::withhold_range(KernelInodeId inode, FileRange range) {
-  withheld_ranges_[inode] = range;
-  workers_.set_blocked_thread_count(kThreadsPerWithheldRange * withheld_ranges_.size());
-}
-
 void PageInvalidator::release_range(KernelInodeId inode) {
   withheld_ranges_.erase(inode);
-  workers_.set_blocked_thread_count(kThreadsPerWithheldRange * withheld_ranges_.size());
   range_released_.notify_all();
 }
 

@@ -71,7 +71,7 @@ class PageInvalidator {
            withheld_ranges_.contains(inode);
   }
   // Call these before and after the reply to the write-back of `range` is withheld.
-  void withhold_range(KernelInodeId inode, FileRange range);
+  void withhold_range(KernelInodeId inode, FileRange range) { withheld_ranges_[inode] = range; }
   void release_range(KernelInodeId inode);
   // Unmaps the withheld pages of `inode`, and locks them until the reply. False if there are none.
   bool lock_withheld_range(KernelInodeId inode);
