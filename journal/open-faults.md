@@ -10,7 +10,7 @@ mostly under the same name. For those in no row of this table, no fix has been b
 | State of the fix | Scenarios |
 |---|---|
 | **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
+| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `moved_link_confirms_stale_entry`, `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `rejoined_lock_holder_uses_other_mount`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
@@ -24,7 +24,9 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - With `durability=close`, no command lists the files with lost data, and `FUSE_HAS_SYNCFS` of newer kernels is not requested. An overwrite
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
 - After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin if it is uninspectable, or another process there has the file open.
-- After `umount --force --lazy`, lost stores are not recorded if the job exits before the scan, or the daemon lacks root.
+- After `umount --force --lazy`, lost stores are not recorded if the job exits before the scan, the scan takes over 5 s, or the daemon lacks root.
+- From reading: `DroppedPageMonitor` records no second loss while one is unreported, and `reject_close()` does not wait for queued write-backs.
+- From reading: `TableExtender::remove_extensions()` can change a frozen volume, after over 24,000 open orphans on one node.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
   [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
 - The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node or its adopter has recorded them, and through older hard links of 1.3.0.
@@ -59,7 +61,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair.
-- From reading: an online repair can take a stale entry for a current one if its count misses a moving name of that file, which leaves the link count too low.
+- An online repair takes a stale entry for a current one if its count misses a moving name of that file, which leaves the link count too low.
   In 5 of 150 seeds of `LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves`, none of which CI runs, it ends too high.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
