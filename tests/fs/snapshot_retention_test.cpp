@@ -372,8 +372,10 @@ class ZeroedRangeTest : public SnapshotRetentionTest {
     EXPECT_THAT(error_code, testing::AnyOf(0, ENOSPC));
     EXPECT_TRUE(require_value(get_node(0).read_file("/file")) ==
                 (error_code == 0 ? std::string(size, '\0') : content));
-    return (error_code == ENOSPC || filling_error_code == ENOSPC) &&
-           require_value(get_node(0).get_attributes("/file")).allocated_size >= size;
+    const bool has_hole = require_value(get_node(0).get_attributes("/file")).allocated_size < size;
+    EXPECT_TRUE(has_hole || error_code == ENOSPC || filling_error_code == ENOSPC)
+        << "the calls did not compete for the space";
+    return !has_hole;
   }
 };
 
