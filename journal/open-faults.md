@@ -9,7 +9,7 @@ mostly under the same name. For those in no row of this table, no fix has been b
 
 | State of the fix | Scenarios |
 |---|---|
-| **Caused by the fix of a worse bug** | `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
+| **Caused by the fix of a worse bug** | `dirty_mappings_delay_size_inflation`, `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
 | **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `moved_link_confirms_stale_entry`, `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `rejoined_lock_holder_uses_other_mount`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |

@@ -1,8 +1,24 @@
-# Sanitizers and SAN scenarios for 1.3.1
+# Checks of 1.3.1
 
-Both ran for an hour beside builds and other tests that saturated the 32 cores.
+## The scripts of the bugs of 1.3.0
+
+The testers' 148 original scripts ran once each on `f2b0ef37`, on saturated CPUs.
+
+| Result | Scripts |
+|---|---|
+| Right behavior | 139. One of them, `contended_exchange_gives_estale`, only missed its race and stays open |
+| Still the bug | 7: `dead_node_keeps_robust_mutex`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `kills_fail_overwrites_on_full_volume`, `damaged_inode_refuses_truncating_open`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
+| Failed set-up | 2: [`losing_node_keeps_ended_loss`](bugs/losing_node_keeps_ended_loss.md) and [`failed_ring_write_clears_loss_mark`](bugs/failed_ring_write_clears_loss_mark.md) need a first write that is deferred. Their adapted scenarios pass |
+
+## An independent record
+
+A tester (a model) checked 17 records of `e041bca3` against the promises: 3.68 million calls under 513 faults and upgrades, one of them with 329,000 calls on 64 nodes. Each `fsck` was clean, and no successful call lost data in a new way.
+On 64 nodes, 11 renames stalled for 30 to 35 s across overlapping faults. The other violations were known issues, bugs of the old releases, and three new bugs:
+[a refused zeroing](bugs/refused_zero_range_erases_data.md), [a retained directory](bugs/live_upgrade_keeps_orphans.md) and [a false `EDQUOT`](bugs/dead_nodes_scratch_file_gives_edquot.md).
 
 ## AddressSanitizer and UndefinedBehaviorSanitizer
+
+These and the SAN scenarios ran for an hour beside builds and other tests that saturated the 32 cores.
 
 The build had `ROLLFS_SANITIZERS=address,undefined` and `-O1 -g1`, with the tests at `-O0`. `log_path` collected the reports of all processes.
 Tests and scenarios that were new since `ab16ce69` ran first. The rest was stopped for lack of time. The known issues, ThreadSanitizer and the fuzzers did not run.

@@ -13,7 +13,7 @@
 **Fix:** The timeout runs only while each first pass of the file has a thread, and counts polls instead of the time. Early replies continue until the pass ends.
 
 **Undone:** a929eb17 also added two threads to the pool for each withheld page, and one at once for a superseding pass. They ran the scans of `/proc` instead, about 50 at once, and `lease_expiry_starts_scan_per_file` failed.
-Counting only the running jobs still gave up to 26. Both scenarios pass without those threads.
+Counting only the running jobs still gave up to 26. This scenario passes without those threads, but [another](dirty_mappings_delay_size_inflation.md) does not always.
 
 **Still possible:** a thread that gets no CPU for 1 s in the middle of a pass.
 
