@@ -10,9 +10,9 @@ mostly under the same name. For those in no row of this table, no fix has been b
 | State of the fix | Scenarios |
 |---|---|
 | **Caused by the fix of a worse bug** | `dirty_mappings_delay_size_inflation`, `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `moved_link_confirms_stale_entry`, `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
+| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `moved_link_confirms_stale_entry`, [`lost_lock_holder_uses_older_mount`](bugs/lost_lock_holder_uses_new_mount.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
-| **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `rejoined_lock_holder_uses_other_mount`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
+| **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
 ## Bugs by area
@@ -77,7 +77,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - Before Linux 6.9, a crash of the daemon shortens a large append without failing the next `write`, so a write loop can repeat a part.
 - On disk format 1, `linkat` of an `O_TMPFILE` file gives `ENOENT` after a rejoin.
 - A daemon in another network namespace gets no fork events unless it may enter that of PID 1. Only the refusal has been observed, so the switch is untested.
-- A daemon with neither the connector nor perf events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). The holder of a mount that has rejoined [can write through another mount](bugs/lost_lock_holder_uses_new_mount.md).
+- A daemon with neither the connector nor perf events lets an orphan [write after a lost lock](bugs/lost_lock_unreported_orphans.md). A former holder [can write through an older mount](bugs/lost_lock_holder_uses_new_mount.md).
 - From reading: `LostLockBarrier` reads `/proc/PID/stat` on the event loop. On a kernel that sends FLUSH under `exec_update_lock`, a caller in `execve` would deadlock the daemon. Linux 7.3 does not.
 - During a lease expiry, `munmap` waits for at most 256 dirty files, since each [blocks up to two threads](mount-worker.md).
 - With 100,000 open orphans, the first read after a crash of the daemon took 7.7 s. On saturated CPUs it took 10 s, against a target of 8 s, and reading all took 28 to 44 s (one run each), or over 100 s at a load average of 200.

@@ -74,11 +74,6 @@ Task<Result<nlohmann::json>> run_command_on_device(dev_t device_number,
 }
 
 // `node` is set before the first call of a result.
-std::shared_ptr<const View> find_view(Node& node) {
-  Incarnation* const incarnation = node.find_incarnation();
-  return incarnation != nullptr ? incarnation->get_membership().get_view() : nullptr;
-}
-
 LockMarkers::Dependencies make_marker_dependencies(const std::unique_ptr<Node>& node) {
   return {.get_volume_id = [&node] { return node->get_status().volume_id.value_or(0); },
           .get_node_id =
@@ -89,14 +84,11 @@ LockMarkers::Dependencies make_marker_dependencies(const std::unique_ptr<Node>& 
               },
           .is_evicted =
               [&node](NodeId id) {
-                const auto view = find_view(*node);
+                Incarnation* const incarnation = node->find_incarnation();
+                const auto view =
+                    incarnation != nullptr ? incarnation->get_membership().get_view() : nullptr;
                 return view && id != NodeId{} && id.incarnation <= view->epoch &&
                        view->find_member(id) == nullptr;
-              },
-          .get_epoch =
-              [&node] {
-                const auto view = find_view(*node);
-                return view ? view->epoch : 0;
               }};
 }
 

@@ -85,7 +85,6 @@ void LockMarkers::record_handover() {
 }
 
 void LockMarkers::find_earlier_mounts() {
-  searched_epoch_ = dependencies_.get_epoch();
   for (const Marker& marker : list_markers(device_number_)) {
     if (const auto own = marker_paths_.find(marker.file);
         own == marker_paths_.end() || own->second != marker.path) {
@@ -96,7 +95,7 @@ void LockMarkers::find_earlier_mounts() {
   for (const std::filesystem::path& directory : list_proc_directory(root_directory_)) {
     const dev_t device = parse_integer<dev_t>(directory.filename().native()).value_or(0);
     const std::vector<Marker> markers = list_markers(device);
-    if (device == device_number_ || markers.empty() || earlier_mounts_.contains(device)) {
+    if (device == device_number_ || markers.empty()) {
       continue;
     }
     if (!may_be_in_use(device)) {

@@ -1,4 +1,4 @@
-// Tells the other mounts on this machine which files had locks when this mount ended.
+// Tells the later mounts on this machine which files had locks when this mount ended.
 #pragma once
 
 #include <sys/types.h>
@@ -29,7 +29,6 @@ class LockMarkers {
     std::function<VolumeId()> get_volume_id;
     std::function<NodeId()> get_node_id;     // NodeId{} while the node is not a member.
     std::function<bool(NodeId)> is_evicted;  // False then.
-    std::function<uint64_t()> get_epoch;     // Of the view, and 0 then.
   };
 
   LockMarkers() = default;
@@ -44,10 +43,6 @@ class LockMarkers {
   void record_unmount() { directory_ = {}; }
   // Call after the commit of a live upgrade. Removes the markers unless the successor keeps them.
   void record_handover();
-  // True until find_earlier_mounts() has run in the current view. A mount that ends leaves that.
-  [[nodiscard]] bool needs_search() const {
-    return is_enabled() && searched_epoch_ != dependencies_.get_epoch();
-  }
   // Removes the markers whose files no process can have open, and finds the other mounts with
   // markers at this mountpoint, and the ended or detached ones of this volume.
   void find_earlier_mounts();
@@ -80,7 +75,6 @@ class LockMarkers {
   uint32_t mountpoint_checksum_ = 0;
   Dependencies dependencies_;
   std::optional<VolumeId> volume_id_;
-  std::optional<uint64_t> searched_epoch_;
   dev_t device_number_ = 0;
   FileDescriptor directory_;  // Invalid if nothing is stored.
   std::map<InodeId, std::filesystem::path> marker_paths_;

@@ -88,7 +88,7 @@ void LostLockBarrier::update_marker(KernelInodeId inode) {
 
 // A detached mount can end at any time, so this precedes each request while there is one.
 void LostLockBarrier::read_markers() {
-  if (markers_.needs_search()) {
+  if (!std::exchange(has_read_markers_, true)) {
     markers_.find_earlier_mounts();
   }
   if (LockMarkers::FilesByDevice files = markers_.take_ended_mounts(); !files.empty()) {

@@ -18,7 +18,8 @@ namespace rollfs {
 // has the file open or mapped at the loss is *denied* until it exits, and so are its descendants.
 // The barrier follows all forks from the first lock on, to know the orphans among those.
 //
-// The locks of another mount of the volume or at the same path, which has ended, count as lost too.
+// The locks of an earlier mount of the volume or at the same path, which has ended, count as lost
+// too.
 //
 // At the loss, all processes become *unscanned*. None opens a file before its scan, so every
 // description that a scan finds is from before the loss. A request waits only for the scans of its
@@ -47,7 +48,7 @@ class LostLockBarrier {
 
   // While this is false, check_request() succeeds.
   [[nodiscard]] bool is_active() const {
-    return has_lost_locks() || markers_.needs_search() || markers_.has_earlier_mounts();
+    return has_lost_locks() || !has_read_markers_ || markers_.has_earlier_mounts();
   }
   // Fails with EIO if `request` lets a denied process change the volume.
   Task<Result<>> check_request(const Request& request);
@@ -109,6 +110,7 @@ class LostLockBarrier {
   ProcessLineage lineage_{table_.get_record()};
 
   LockMarkers& markers_;
+  bool has_read_markers_ = !markers_.is_enabled();
   std::set<KernelInodeId> locked_inodes_;
   LockMarkers::FilesByDevice ended_lock_files_;  // Of earlier mounts, until the scans end.
 

@@ -16,7 +16,7 @@ IS_CONTROL = "--control" in sys.argv
 
 def main() -> int:
     with Cluster(2) as cluster:
-        os.mkdir(cluster.get_path(0, "earlier"))  # The mount has searched for former holders.
+        os.mkdir(cluster.get_path(0, "earlier"))  # A mount looks for former holders only once.
         holder = start_holder(cluster.get_path(1, "lock"))
         if not IS_CONTROL:
             cluster.control_node(1, "kill")
