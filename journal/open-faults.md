@@ -26,6 +26,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin if it is uninspectable, or another process there has the file open.
 - After `umount --force --lazy`, lost stores are not recorded if the job exits before the scan, the scan takes over 5 s, or the daemon lacks root.
 - From reading: `DroppedPageMonitor` records no second loss while one is unreported, and `reject_close()` does not wait for queued write-backs.
+- From reading: in an outdated bucket, `verify_count()` can drop a current name of a hard-linked file that changes during the repair.
 - From reading: `TableExtender::remove_extensions()` can change a frozen volume, after over 24,000 open orphans on one node.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
   [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
