@@ -36,7 +36,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans if it runs out of space or the rejoin takes over 25 s.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon. Its file then gives `EIO`.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
-- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file if its pages are not watched.
+- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, [on starved CPUs](bugs/crash_tears_large_mapping.md), on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file if its pages are not watched.
 - A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_read_only_reader_misses_commit.md) of a dead writer's commit, and gets an error.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).
