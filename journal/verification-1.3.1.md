@@ -2,7 +2,7 @@
 
 ## The scripts of the bugs of 1.3.0
 
-The testers' 148 original scripts ran once each on `f2b0ef37`, on saturated CPUs.
+The testers' 148 original scripts ran once each on `f2b0ef37`, on saturated CPUs. [One fix](bugs/lost_lock_holder_uses_new_mount.md) was undone later.
 
 | Result | Scripts |
 |---|---|

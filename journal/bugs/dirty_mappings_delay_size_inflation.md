@@ -14,4 +14,4 @@ Beyond 32 dirty files, the size of a file with writable pages can be inflated la
 
 **Cost:** None.
 
-**Test:** `known_issues/data/dirty_mappings_delay_size_inflation.py`, an expected failure.
+**Test:** `known_issues/data/dirty_mappings_delay_size_inflation.py`, an expected failure. It usually passes and counts as skipped, so CI does not guard the fix.
