@@ -35,5 +35,16 @@ The host kept the CPUs waiting for 3 to 214 s per run.
 | Longest call, ms | 103, 43, 46 | 49, 28, 194 |
 | CPU time of the daemons per scratch file, us | 1,969, 1,594, 1,550 | 1,699, 1,590, 2,304 |
 
+The total cost is that of `303f9bd6`. Every run met the criteria at 5,000 files/s without an error, and each `fsck` was clean. The capacity is from the [search of the benchmarks](../docs/benchmarks.md#capacity),
+but each version ran its own load generator. The host kept the CPUs waiting for 161, 102 and 19 s in the runs of 1.3.0, and for 8, 30 and 38 s in the others, which can favor those.
+
+| Measure, in the order of the runs | 1.3.0 | `303f9bd6` |
+|---|---|---|
+| Scratch p99 at 5,000 files/s, ms | 15.4, 9.6, 8.6 | 10.4, 13.3, 10.1 |
+| Capacity for 30 s, files/s | 10,747, 14,375, 15,938 | 15,000, 14,375, 12,188 |
+| Writes of 4 KiB per second, one thread | 1,421, 1,383, 1,433 | 756, 757, 722 |
+
+Three runs resolve no difference in the first two, and do not rule out a loss of 15% of the capacity.
+
 Small writes pay for the [order of data and log entry](bugs/two_damaged_sectors_undo_write.md), which adds a round trip. That cause is
-counted, not measured by itself. The capacity has not been measured.
+counted, not measured by itself.
