@@ -1,10 +1,11 @@
 # Functions that turn one directory into one target.
 
 # Builds the sources of `directory` as the library rollfs_<directory>, linked to the remaining
-# arguments. PARTS names the subdirectories that belong to it, and HEADERS names library headers
-# to precompile besides the common ones.
+# arguments. PARTS and LAYERS name the subdirectories that belong to it, and HEADERS names library
+# headers to precompile besides the common ones.
 function(add_layer directory)
-  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "HEADERS;PARTS")
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "HEADERS;LAYERS;PARTS")
+  list(APPEND layer_PARTS ${layer_LAYERS})
   cmake_path(GET directory FILENAME name)
   list(TRANSFORM layer_PARTS REPLACE ".+" "${directory}/\\0/*.cpp")
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp ${layer_PARTS})

@@ -1,4 +1,5 @@
 # Layers, lowest first. A layer includes headers only from the layers that it links.
+# LAYERS lists the subdirectories of a layer, lowest first. Each includes only from those before it.
 add_layer(base Boost::headers fmt::fmt spdlog::spdlog tl::expected PkgConfig::isal
           PkgConfig::sodium Threads::Threads)
 target_compile_definitions(rollfs_base PUBLIC ROLLFS_VERSION="${PROJECT_VERSION}")
@@ -17,8 +18,7 @@ add_layer(fs rollfs_dlm rollfs_wal
 add_layer(node rollfs_file_locks rollfs_fs rollfs_membership nlohmann_json::nlohmann_json
           PARTS admin control)
 add_layer(node/frontend rollfs_node)
-add_layer(fuse rollfs_frontend
-          PARTS attributes caller locks loss mapping names operations protocol recovery session worker)
+add_layer(fuse rollfs_frontend LAYERS protocol host state names data locks operations session)
 add_layer(daemon rollfs_fuse PARTS supervisor upgrade)
 add_layer(fsck rollfs_membership rollfs_wal)
 add_layer(monitor rollfs_node)

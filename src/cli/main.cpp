@@ -28,7 +28,7 @@
 #include "cli/upgrade_command.h"
 #include "cli/upgrade_node_command.h"
 #include "cli/usage_command.h"
-#include "fuse/worker/worker_main.h"
+#include "fuse/host/worker_main.h"
 
 namespace rollfs {
 namespace {

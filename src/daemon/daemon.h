@@ -6,7 +6,7 @@
 #include "daemon/supervisor/supervisor.h"
 #include "daemon/upgrade/handover_protocol.h"
 #include "daemon/upgrade/remote_upgrade.h"
-#include "fuse/session.h"
+#include "fuse/session/session.h"
 #include "node/control/control_server.h"
 #include "node/node.h"
 #include "runtime/worker_threads.h"

@@ -1,7 +1,7 @@
 #include "daemon/inspection_service.h"
 
 #include "base/threads.h"
-#include "fuse/names/inode_paths.h"
+#include "fuse/state/inode_paths.h"
 #include "node/control/control_protocol.h"
 #include "node/control/lock_queries.h"
 #include "runtime/system_clock.h"

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "fuse/caller/process_scan.h"
-#include "fuse/session.h"
+#include "fuse/host/process_scan.h"
+#include "fuse/session/session.h"
 #include "node/control/control_server.h"
 #include "node/node.h"
 

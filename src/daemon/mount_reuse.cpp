@@ -6,7 +6,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/supervisor/supervisor.h"
-#include "fuse/caller/process_watcher.h"
+#include "fuse/host/process_watcher.h"
 #include "node/control/cluster_commands.h"
 #include "node/control/control_client.h"
 #include "node/control/control_protocol.h"

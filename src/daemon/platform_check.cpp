@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 #include "fuse/protocol/kernel_release.h"
 
 namespace rollfs {

@@ -3,7 +3,7 @@
 
 #include "base/log.h"
 #include "daemon/daemon.h"
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 #include "node/control/control_socket.h"
 
 namespace rollfs {

@@ -1,6 +1,6 @@
 // The attributes that calls return while the kernel discards, limits or stores a reply.
-#include "fuse/attributes/attribute_tracker.h"
 #include "fuse/mounted_session.h"
+#include "fuse/state/attribute_tracker.h"
 
 namespace rollfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/attributes/attribute_tracker.h"
+#include "fuse/state/attribute_tracker.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

@@ -1,5 +1,5 @@
 // Runs CachedSize against a model of the kernel, whose threads a seeded scheduler interleaves.
-#include "fuse/attributes/cached_size.h"
+#include "fuse/data/cached_size.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

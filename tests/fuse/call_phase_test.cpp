@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 
 namespace rollfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/protocol/caller_statistics.h"
+#include "fuse/host/caller_statistics.h"
 
 #include <gtest/gtest.h>
 

@@ -10,14 +10,14 @@
 #include <future>
 
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/caller/process_lineage.h"
 #include "fuse/handover_samples.h"
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
-#include "fuse/names/inode_table.h"
 #include "fuse/protocol/file_handle.h"
 #include "fuse/protocol/kernel_mount.h"
-#include "fuse/session.h"
+#include "fuse/session/session.h"
+#include "fuse/state/inode_table.h"
+#include "fuse/state/process_lineage.h"
 #include "runtime/combinators.h"
 #include "support/hex.h"
 #include "support/result_matchers.h"

@@ -1,8 +1,8 @@
-#include "fuse/names/inode_table.h"
+#include "fuse/state/inode_table.h"
 
 #include <sys/mman.h>
 
-#include "fuse/recovery/shared_state.h"
+#include "fuse/state/shared_state.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

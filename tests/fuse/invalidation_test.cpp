@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "fuse/caller/process_files.h"
+#include "fuse/host/process_files.h"
 #include "fuse/mounted_session.h"
 #include "fuse/names/inode_pruning.h"
 

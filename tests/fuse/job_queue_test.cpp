@@ -1,4 +1,4 @@
-#include "fuse/worker/job_queue.h"
+#include "fuse/host/job_queue.h"
 
 #include <gtest/gtest.h>
 

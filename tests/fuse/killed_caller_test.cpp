@@ -3,9 +3,9 @@
 
 #include <csignal>
 
-#include "fuse/caller/fatal_signal.h"
-#include "fuse/mapping/write_back_barrier.h"
+#include "fuse/host/fatal_signal.h"
 #include "fuse/mounted_session.h"
+#include "fuse/state/write_back_barrier.h"
 
 namespace rollfs {
 namespace {

@@ -3,8 +3,8 @@
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 
-#include "fuse/caller/process_files.h"
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/process_files.h"
+#include "fuse/host/thread_status.h"
 #include "fuse/mounted_session.h"
 #include "runtime/system_clock.h"
 

@@ -3,7 +3,7 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
-#include "fuse/caller/read_destination.h"
+#include "fuse/host/read_destination.h"
 #include "fuse/mounted_session.h"
 #include "fuse/protocol/kernel_release.h"
 #include "node/mount_table.h"

@@ -7,7 +7,7 @@
 #include "fuse/memory_filesystem.h"
 #include "fuse/posix_calls.h"
 #include "fuse/protocol/kernel_mount.h"
-#include "fuse/session.h"
+#include "fuse/session/session.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {

@@ -1,8 +1,8 @@
 #include <sys/wait.h>
 
-#include "fuse/caller/thread_status.h"
-#include "fuse/mapping/write_back_barrier.h"
+#include "fuse/host/thread_status.h"
 #include "fuse/mounted_session.h"
+#include "fuse/state/write_back_barrier.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {

@@ -1,5 +1,5 @@
 // The ancestors of a process, across exits, reused identifiers and a live upgrade.
-#include "fuse/caller/process_lineage.h"
+#include "fuse/state/process_lineage.h"
 
 #include <gmock/gmock.h>
 

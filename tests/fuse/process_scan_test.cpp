@@ -1,5 +1,5 @@
 // The search for the descriptors of a file in /proc.
-#include "fuse/caller/process_scan.h"
+#include "fuse/host/process_scan.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -3,9 +3,9 @@
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
 
-#include "fuse/caller/process_files.h"
+#include "fuse/host/inode_opener.h"
+#include "fuse/host/process_files.h"
 #include "fuse/mounted_session.h"
-#include "fuse/worker/inode_opener.h"
 #include "node/mount_table.h"
 
 namespace rollfs {

@@ -10,7 +10,7 @@
 #include "fuse/manual_lease.h"
 #include "fuse/memory_filesystem.h"
 #include "fuse/posix_calls.h"
-#include "fuse/session.h"
+#include "fuse/session/session.h"
 #include "support/mount_namespace.h"
 #include "support/result_matchers.h"
 

@@ -4,7 +4,7 @@
 #include "daemon/upgrade/handover_protocol.h"
 #include "fuse/handover_samples.h"
 #include "fuse/protocol/kernel_mount.h"
-#include "fuse/session.h"
+#include "fuse/session/session.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "node/handover_format.h"
 

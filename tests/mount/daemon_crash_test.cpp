@@ -10,7 +10,7 @@
 
 #include "base/scope_exit.h"
 #include "fuse/protocol/kernel_release.h"
-#include "fuse/recovery/recovery_memory.h"
+#include "fuse/state/recovery_memory.h"
 #include "mount/locking_process.h"
 #include "support/shared_mapping.h"
 

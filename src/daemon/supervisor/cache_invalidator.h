@@ -3,7 +3,7 @@
 
 #include <future>
 
-#include "fuse/recovery/shared_state.h"
+#include "fuse/state/shared_state.h"
 #include "runtime/thread_launcher.h"
 
 namespace rollfs {

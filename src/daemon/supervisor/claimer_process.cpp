@@ -8,8 +8,8 @@
 
 #include "base/log.h"
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/caller/thread_status.h"
-#include "fuse/recovery/recovery_memory.h"
+#include "fuse/host/thread_status.h"
+#include "fuse/state/recovery_memory.h"
 #include "node/frontend/reference_claimer.h"
 #include "runtime/reactor.h"
 #include "runtime/system_clock.h"

@@ -1,7 +1,7 @@
 // The child of the supervisor that claims the references of the mount while its daemon cannot.
 #pragma once
 
-#include "fuse/recovery/shared_state.h"
+#include "fuse/state/shared_state.h"
 #include "node/reference_protection.h"
 
 namespace rollfs {

@@ -17,11 +17,11 @@
 #include "daemon/supervisor/claimer_process.h"
 #include "daemon/supervisor/restart_policy.h"
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/attributes/size_inflater.h"
-#include "fuse/caller/fork_monitor.h"
-#include "fuse/caller/process_watcher.h"
-#include "fuse/caller/thread_status.h"
-#include "fuse/recovery/recovery_memory.h"
+#include "fuse/data/size_inflater.h"
+#include "fuse/host/fork_monitor.h"
+#include "fuse/host/process_watcher.h"
+#include "fuse/host/thread_status.h"
+#include "fuse/state/recovery_memory.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {

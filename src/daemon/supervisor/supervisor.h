@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "fuse/protocol/kernel_mount.h"
-#include "fuse/recovery/shared_state.h"
+#include "fuse/state/shared_state.h"
 
 namespace rollfs {
 

@@ -10,7 +10,7 @@
 #include "base/system_log.h"
 #include "base/threads.h"
 #include "daemon/daemon.h"
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 #include "membership/version_policy.h"
 #include "node/handover_format.h"
 #include "runtime/combinators.h"

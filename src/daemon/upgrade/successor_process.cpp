@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/scope_exit.h"
-#include "fuse/caller/process_watcher.h"
+#include "fuse/host/process_watcher.h"
 
 namespace rollfs {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "fuse/mapping/write_back_barrier.h"
+#include "fuse/state/write_back_barrier.h"
 
 namespace rollfs {
 

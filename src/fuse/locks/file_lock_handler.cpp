@@ -10,8 +10,8 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/scope_exit.h"
-#include "fuse/caller/fatal_signal.h"
-#include "fuse/caller/process_status.h"
+#include "fuse/host/fatal_signal.h"
+#include "fuse/host/process_status.h"
 #include "fuse/protocol/file_handle.h"
 
 namespace rollfs {

@@ -5,11 +5,11 @@
 #include <set>
 
 #include "file_locks/file_lock_manager.h"
+#include "fuse/data/wal_index_use.h"
 #include "fuse/locks/close_barrier.h"
-#include "fuse/locks/wal_index_use.h"
-#include "fuse/loss/lost_lock_barrier.h"
-#include "fuse/names/inode_table.h"
+#include "fuse/locks/lost_lock_barrier.h"
 #include "fuse/protocol/request.h"
+#include "fuse/state/inode_table.h"
 #include "node/frontend/request_scheduler.h"
 #include "runtime/task_scope.h"
 

@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "format/directory.h"
-#include "fuse/names/inode_paths.h"
+#include "fuse/state/inode_paths.h"
 #include "runtime/worker_call.h"
 
 namespace rollfs {

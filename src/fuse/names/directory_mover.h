@@ -5,10 +5,10 @@
 #include <set>
 
 #include "fs/filesystem.h"
-#include "fuse/caller/covered_paths.h"
+#include "fuse/host/covered_paths.h"
 #include "fuse/names/name_pins.h"
-#include "fuse/protocol/request_queue.h"
-#include "fuse/worker/mount_worker.h"
+#include "fuse/state/mount_worker.h"
+#include "fuse/state/request_queue.h"
 
 namespace rollfs {
 

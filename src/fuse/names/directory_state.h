@@ -4,8 +4,8 @@
 #include <list>
 
 #include "fuse/names/entry_cache_policy.h"
-#include "fuse/names/inode_table.h"
 #include "fuse/names/lock_queue_detector.h"
+#include "fuse/state/inode_table.h"
 #include "runtime/sync.h"
 
 namespace rollfs {

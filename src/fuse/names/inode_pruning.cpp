@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "base/file_descriptor.h"
-#include "fuse/caller/process_files.h"
+#include "fuse/host/process_files.h"
 #include "node/mount_table.h"
 
 namespace rollfs {

@@ -1,7 +1,7 @@
 // Makes the kernel drop unused dentries, which unlike an invalidation detaches no mount.
 #pragma once
 
-#include "fuse/names/inode_table.h"
+#include "fuse/state/inode_table.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {

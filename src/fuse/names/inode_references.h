@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "fuse/names/inode_table.h"
 #include "fuse/names/name_invalidator.h"
+#include "fuse/state/inode_table.h"
 #include "node/frontend/reference_restorer.h"
 
 namespace rollfs {

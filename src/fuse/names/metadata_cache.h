@@ -5,7 +5,7 @@
 
 #include "fuse/names/name_pins.h"
 #include "fuse/names/pause_guard.h"
-#include "fuse/protocol/request_queue.h"
+#include "fuse/state/request_queue.h"
 
 namespace rollfs {
 

@@ -3,8 +3,8 @@
 
 #include <atomic>
 
-#include "fuse/names/inode_table.h"
-#include "fuse/worker/mount_worker.h"
+#include "fuse/state/inode_table.h"
+#include "fuse/state/mount_worker.h"
 #include "runtime/worker_threads.h"
 
 namespace rollfs {

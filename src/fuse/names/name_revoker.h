@@ -3,7 +3,7 @@
 
 #include "fuse/names/absent_names.h"
 #include "fuse/names/directory_state.h"
-#include "fuse/names/reply_tracker.h"
+#include "fuse/state/reply_tracker.h"
 
 namespace rollfs {
 

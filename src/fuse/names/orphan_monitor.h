@@ -4,7 +4,7 @@
 #include <set>
 
 #include "fuse/names/name_invalidator.h"
-#include "fuse/recovery/count_reconciler.h"
+#include "fuse/state/count_reconciler.h"
 
 namespace rollfs {
 

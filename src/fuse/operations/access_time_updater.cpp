@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 
-#include "fuse/attributes/descriptor_counts.h"
-#include "fuse/mapping/program_pages.h"
+#include "fuse/data/program_pages.h"
+#include "fuse/state/descriptor_counts.h"
 
 namespace rollfs {
 namespace {

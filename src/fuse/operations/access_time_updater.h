@@ -4,7 +4,7 @@
 #include <set>
 
 #include "fs/filesystem.h"
-#include "fuse/mapping/page_invalidator.h"
+#include "fuse/data/page_invalidator.h"
 #include "fuse/names/metadata_cache.h"
 #include "fuse/protocol/request.h"
 #include "runtime/task_scope.h"

@@ -5,8 +5,8 @@
 
 #include "format/xattrs.h"
 #include "fs/inode/privileges.h"
-#include "fuse/caller/request_caller.h"
-#include "fuse/caller/system_call_matching.h"
+#include "fuse/host/request_caller.h"
+#include "fuse/host/system_call_matching.h"
 #include "fuse/operations/operations.h"
 #include "fuse/operations/owner_checks.h"
 #include "runtime/continuation.h"

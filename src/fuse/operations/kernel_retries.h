@@ -5,7 +5,7 @@
 #include <set>
 
 #include "fs/filesystem.h"
-#include "fuse/names/inode_table.h"
+#include "fuse/state/inode_table.h"
 #include "runtime/task_scope.h"
 
 namespace rollfs {

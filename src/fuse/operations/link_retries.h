@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "fuse/names/inode_table.h"
+#include "fuse/state/inode_table.h"
 #include "runtime/event_loop.h"
 
 namespace rollfs {

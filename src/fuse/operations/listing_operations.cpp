@@ -1,6 +1,6 @@
 #include <dirent.h>
 
-#include "fuse/caller/i386_calls.h"
+#include "fuse/host/i386_calls.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {

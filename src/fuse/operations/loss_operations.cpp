@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "fs/snapshot/snapshot_id.h"
-#include "fuse/caller/caller_permissions.h"
+#include "fuse/host/caller_permissions.h"
 #include "fuse/operations/operations.h"
 #include "runtime/continuation.h"
 

@@ -2,8 +2,8 @@
 // change the permissions in between, so the filesystem repeats them under its locks.
 #pragma once
 
-#include "fuse/caller/caller_permissions.h"
-#include "fuse/names/inode_table.h"
+#include "fuse/host/caller_permissions.h"
+#include "fuse/state/inode_table.h"
 
 namespace rollfs {
 

@@ -3,7 +3,7 @@
 
 #include <cstdio>
 
-#include "fuse/caller/request_caller.h"
+#include "fuse/host/request_caller.h"
 #include "fuse/operations/name_checks.h"
 #include "fuse/operations/operations.h"
 

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "fs/snapshot/snapshot_id.h"
-#include "fuse/caller/file_identity.h"
+#include "fuse/host/file_identity.h"
 #include "fuse/protocol/file_handle.h"
 #include "runtime/continuation.h"
 

@@ -4,23 +4,23 @@
 #include <sys/mount.h>
 
 #include "fs/filesystem.h"
-#include "fuse/attributes/open_file_tracker.h"
-#include "fuse/attributes/permission_synchronizer.h"
-#include "fuse/caller/lookup_caller.h"
-#include "fuse/loss/loss_reports.h"
-#include "fuse/mapping/page_invalidator.h"
+#include "fuse/data/loss_reports.h"
+#include "fuse/data/open_file_tracker.h"
+#include "fuse/data/page_invalidator.h"
+#include "fuse/data/split_calls.h"
+#include "fuse/host/lookup_caller.h"
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/metadata_cache.h"
 #include "fuse/names/name_invalidator.h"
+#include "fuse/names/permission_synchronizer.h"
 #include "fuse/operations/access_time_updater.h"
 #include "fuse/operations/directory_listing.h"
 #include "fuse/operations/kernel_retries.h"
 #include "fuse/operations/link_retries.h"
 #include "fuse/operations/parent_lock_probe.h"
 #include "fuse/operations/resolved_names.h"
-#include "fuse/operations/split_calls.h"
 #include "fuse/protocol/request.h"
-#include "fuse/protocol/request_throttle.h"
+#include "fuse/state/request_throttle.h"
 
 namespace rollfs {
 

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "format/xattrs.h"
-#include "fuse/caller/caller_permissions.h"
+#include "fuse/host/caller_permissions.h"
 #include "fuse/operations/owner_checks.h"
 
 namespace rollfs {

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/seal_xattr.h"
-#include "fuse/caller/request_caller.h"
+#include "fuse/host/request_caller.h"
 
 namespace rollfs {
 

@@ -4,8 +4,8 @@
 
 #include <sys/stat.h>
 
-#include "fuse/attributes/attribute_tracker.h"
-#include "fuse/caller/caller_permissions.h"
+#include "fuse/host/caller_permissions.h"
+#include "fuse/state/attribute_tracker.h"
 
 namespace rollfs {
 

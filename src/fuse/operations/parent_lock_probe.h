@@ -1,7 +1,7 @@
 // Finds out whether a rename can be running in some directories, without inspecting any caller.
 #pragma once
 
-#include "fuse/worker/mount_worker.h"
+#include "fuse/state/mount_worker.h"
 
 namespace rollfs {
 

@@ -3,7 +3,7 @@
 
 #include "format/superblock.h"
 #include "fs/damage_report.h"
-#include "fuse/caller/request_caller.h"
+#include "fuse/host/request_caller.h"
 #include "fuse/operations/operations.h"
 
 namespace rollfs {

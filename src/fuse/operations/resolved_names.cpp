@@ -2,7 +2,7 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 
 namespace rollfs {
 namespace {

@@ -10,7 +10,7 @@
 #include "base/units.h"
 #include "fs/end_check.h"
 #include "fuse/protocol/channel.h"
-#include "fuse/worker/worker_job.h"
+#include "fuse/protocol/worker_job.h"
 
 namespace rollfs {
 

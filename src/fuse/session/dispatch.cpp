@@ -1,5 +1,5 @@
 // Reads requests, and handles those that need no filesystem.
-#include "fuse/caller/file_identity.h"
+#include "fuse/host/file_identity.h"
 #include "fuse/protocol/file_handle.h"
 #include "fuse/session/kernel_session.h"
 #include "fuse/session/request_translation.h"

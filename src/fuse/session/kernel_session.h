@@ -1,26 +1,26 @@
 // The implementation of FuseSession. Each file of this directory defines one job of the class.
 #pragma once
 
-#include "fuse/attributes/link_count_refresher.h"
-#include "fuse/attributes/open_file_tracker.h"
-#include "fuse/attributes/permission_synchronizer.h"
+#include "fuse/data/failed_appends.h"
+#include "fuse/data/futex_waker.h"
+#include "fuse/data/mapped_read_writer.h"
+#include "fuse/data/open_file_tracker.h"
 #include "fuse/locks/file_lock_handler.h"
-#include "fuse/mapping/futex_waker.h"
-#include "fuse/mapping/mapped_read_writer.h"
 #include "fuse/names/directory_mover.h"
 #include "fuse/names/inode_references.h"
+#include "fuse/names/link_count_refresher.h"
 #include "fuse/names/metadata_cache.h"
 #include "fuse/names/name_invalidator.h"
 #include "fuse/names/orphan_monitor.h"
+#include "fuse/names/permission_synchronizer.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
-#include "fuse/protocol/request_queue.h"
-#include "fuse/recovery/count_reconciler.h"
-#include "fuse/recovery/failed_appends.h"
-#include "fuse/recovery/request_recorder.h"
-#include "fuse/session.h"
 #include "fuse/session/request_memory_limiter.h"
-#include "fuse/worker/mount_worker.h"
+#include "fuse/session/session.h"
+#include "fuse/state/count_reconciler.h"
+#include "fuse/state/mount_worker.h"
+#include "fuse/state/request_queue.h"
+#include "fuse/state/request_recorder.h"
 
 namespace rollfs {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "fuse/protocol/request_queue.h"
+#include "fuse/state/request_queue.h"
 #include "node/frontend/request_scheduler.h"
 
 namespace rollfs {

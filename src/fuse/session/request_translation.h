@@ -1,8 +1,8 @@
 // Adapts the requests of an exported mount to the code that serves them.
 #pragma once
 
-#include "fuse/names/inode_table.h"
-#include "fuse/protocol/request_queue.h"
+#include "fuse/state/inode_table.h"
+#include "fuse/state/request_queue.h"
 
 namespace rollfs {
 

@@ -1,8 +1,8 @@
 // Connects the requests of the kernel to the RequestScheduler, and watches the lease and signals.
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/caller/fatal_signal.h"
-#include "fuse/caller/process_status.h"
+#include "fuse/host/fatal_signal.h"
+#include "fuse/host/process_status.h"
 #include "fuse/session/kernel_session.h"
 
 namespace rollfs {

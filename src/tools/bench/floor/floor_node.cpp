@@ -1,6 +1,6 @@
 #include "tools/bench/floor/floor_node.h"
 
-#include "fuse/caller/thread_status.h"
+#include "fuse/host/thread_status.h"
 #include "runtime/system_clock.h"
 
 namespace rollfs {
