@@ -13,7 +13,7 @@ constexpr Duration kExitPollInterval = 10ms;
 // Exceeds a rejoin, which ends the wait of a blocked thread without any error.
 constexpr Duration kExitTimeout = 10s;
 constexpr Duration kListenerRetryDelay = 1s;
-constexpr SnapshotSection kStartPathSection{"daemon.start_path"};
+constexpr StateSection kStartPathSection{"daemon.start_path"};
 
 // The control socket is in the same descriptor table as the port and the claim of the disk.
 bool may_hold_descriptors(const std::filesystem::path& mountpoint) {
@@ -91,19 +91,19 @@ void Daemon::record_rejoin_count(uint64_t rejoin_count) {
 }
 
 Result<> Daemon::store_description(const DaemonConfiguration& configuration) {
-  SnapshotWriter writer(kFirstSectionedFormat);
+  StateWriter writer(kFirstSectionedFormat);
   writer.write(configuration, node_->get_status().volume_id.value());
   const SnapshotIdentity identity = node_->get_snapshot_identity();
   writer.write(identity.epoch, identity.digest);
   writer.save_component(kStartPathSection, *remote_upgrade_);
   session_->describe_connection(writer);
-  return recovery_memory_->store_description(writer.take_snapshot().value().bytes);
+  return recovery_memory_->store_description(writer.take_state().value().bytes);
 }
 
 Result<> Daemon::run_after_crash(const DaemonContext& context, const DaemonRestart& restart) {
   RecoveryMemory::Pointer memory =
       TRY(RecoveryMemory::map_file(context.shared_state_descriptor, find_recovery_copy(context)));
-  SnapshotReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
+  StateReader reader(kFirstSectionedFormat, {.bytes = memory->load_description()});
   const uint64_t rejoin_count = memory->rejoin_count;
   if (!restart.may_be_caused_by_request) {
     memory->repeated_request_count = 0;

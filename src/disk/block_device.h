@@ -11,8 +11,8 @@
 
 namespace rollfs {
 
-class SnapshotReader;
-class SnapshotWriter;
+class StateReader;
+class StateWriter;
 
 // A persistent reservation key; never 0.
 using ReservationKey = uint64_t;
@@ -82,10 +82,10 @@ class BlockDevice {
   // Returns once no command that was cancelled before this call can execute any more.
   virtual Task<> drain_cancelled_commands() = 0;
   // Describes this initiator to another process of the host. No command may be pending.
-  virtual void save_initiator(SnapshotWriter& writer) const = 0;
+  virtual void save_initiator(StateWriter& writer) const = 0;
   // Makes this device, which has only read so far, the saved initiator, with its registration.
   // Issues no command. The saving device stays usable until this one issues its next command.
-  virtual void restore_initiator(SnapshotReader& reader) = 0;
+  virtual void restore_initiator(StateReader& reader) = 0;
 };
 
 }  // namespace rollfs

@@ -217,11 +217,11 @@ Task<> CommandChannel::detect_stall(Completion<Error>& failure) {
 }
 
 // The server would take a reservation change with an earlier request identifier for a reissue.
-void CommandChannel::save_state(SnapshotWriter& writer) const {
+void CommandChannel::save_state(StateWriter& writer) const {
   writer.write(identity_.initiator, last_request_id_);
 }
 
-void CommandChannel::restore_state(SnapshotReader& reader) {
+void CommandChannel::restore_state(StateReader& reader) {
   CHECK(unsent_.empty());
   scope_.cancel_all();
   connection_.reset();

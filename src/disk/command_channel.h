@@ -3,7 +3,7 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "disk/handshake.h"
 #include "runtime/task_scope.h"
 
@@ -46,8 +46,8 @@ class CommandChannel {
   Task<> drain_cancelled_commands();
 
   // See BlockDevice::save_initiator() and restore_initiator().
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   // Lives in the frame of execute_command(), and is in `unsent_` or referenced by `unanswered_`.

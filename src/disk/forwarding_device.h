@@ -37,8 +37,8 @@ class ForwardingDevice : public BlockDevice {
     return device_.read_reservation();
   }
   Task<> drain_cancelled_commands() override { return device_.drain_cancelled_commands(); }
-  void save_initiator(SnapshotWriter& writer) const override { device_.save_initiator(writer); }
-  void restore_initiator(SnapshotReader& reader) override { device_.restore_initiator(reader); }
+  void save_initiator(StateWriter& writer) const override { device_.save_initiator(writer); }
+  void restore_initiator(StateReader& reader) override { device_.restore_initiator(reader); }
 
  private:
   BlockDevice& device_;

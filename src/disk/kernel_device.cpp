@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "disk/command_retry.h"
 #include "disk/device_file.h"
 #include "disk/direct_io.h"
@@ -142,13 +142,13 @@ class KernelDevice final : public BlockDevice {
     co_await parts_.discard_worker->wait_until_idle();
   }
 
-  void save_initiator(SnapshotWriter& writer) const override {
+  void save_initiator(StateWriter& writer) const override {
     CHECK(claim_ != nullptr);
     writer.write(key_, gate_.is_fenced());
     writer.write_descriptor(claim_->get());
   }
 
-  void restore_initiator(SnapshotReader& reader) override {
+  void restore_initiator(StateReader& reader) override {
     reader.read_into(key_);
     gate_.set_fenced(reader.read<bool>());
     claim_ = std::make_shared<FileDescriptor>(reader.read_descriptor());

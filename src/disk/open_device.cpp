@@ -43,7 +43,7 @@ class UnflushedWrites {
 
   [[nodiscard]] uint64_t get_write_count() const { return write_count_; }
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&UnflushedWrites::power_cycle_id_, &UnflushedWrites::write_count_,
                       &UnflushedWrites::flushed_write_count_, &UnflushedWrites::has_lost_writes_);
   }
@@ -157,13 +157,13 @@ class TcpBlockDevice final : public BlockDevice {
     co_await drain_cancelled_transfers();
   }
 
-  void save_initiator(SnapshotWriter& writer) const override {
+  void save_initiator(StateWriter& writer) const override {
     small_channel_.save_state(writer);
     bulk_channel_.save_state(writer);
     writer.write(unflushed_writes_);
   }
 
-  void restore_initiator(SnapshotReader& reader) override {
+  void restore_initiator(StateReader& reader) override {
     small_channel_.restore_state(reader);
     bulk_channel_.restore_state(reader);
     stream_channels_ = {};

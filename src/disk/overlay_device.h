@@ -48,8 +48,8 @@ class OverlayDevice final : public BlockDevice {
 
   Task<> drain_cancelled_commands() override { co_return; }
   // The written data cannot move to another process, so neither may be called.
-  void save_initiator(SnapshotWriter& /*writer*/) const override { CHECK(false); }
-  void restore_initiator(SnapshotReader& /*reader*/) override { CHECK(false); }
+  void save_initiator(StateWriter& /*writer*/) const override { CHECK(false); }
+  void restore_initiator(StateReader& /*reader*/) override { CHECK(false); }
 
  private:
   Task<Result<>> compare_sentinel(const Sentinel& sentinel);

@@ -43,8 +43,8 @@ class SuspendableDevice final : public BlockDevice {
   Task<Result<std::optional<ReservationKey>>> read_reservation() override;
 
   Task<> drain_cancelled_commands() override { return device_->drain_cancelled_commands(); }
-  void save_initiator(SnapshotWriter& writer) const override { device_->save_initiator(writer); }
-  void restore_initiator(SnapshotReader& reader) override { device_->restore_initiator(reader); }
+  void save_initiator(StateWriter& writer) const override { device_->save_initiator(writer); }
+  void restore_initiator(StateReader& reader) override { device_->restore_initiator(reader); }
 
  private:
   // `command` has not started, since a Task starts when it is awaited.

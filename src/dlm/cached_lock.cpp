@@ -402,12 +402,12 @@ std::optional<LockRequest> CachedLock::find_request() const {
 }
 
 // A writer updates its value from cached data, which the restored lock will not have.
-void CachedLock::save_state(SnapshotWriter& writer) const {
+void CachedLock::save_state(StateWriter& writer) const {
   writer.write(held_mode_, requested_modes_, conflicts_, is_release_requested_);
   write_lock_value(writer, can_write_value(held_mode_) ? LockValue{} : value_);
 }
 
-void CachedLock::restore_state(SnapshotReader& reader) {
+void CachedLock::restore_state(StateReader& reader) {
   reader.read_into(held_mode_, requested_modes_, conflicts_, is_release_requested_);
   value_ = read_lock_value(reader);
   usable_mode_ = held_mode_;

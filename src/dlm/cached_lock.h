@@ -126,8 +126,8 @@ class CachedLock : public IdleListHook, public WorkListHook {
   std::optional<LockRequest> take_request();
 
   // A running downconversion is not saved: its conflict starts it again.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   friend class LockIndex<CachedLock>;

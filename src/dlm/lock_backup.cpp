@@ -87,7 +87,7 @@ void LockBackup::report_if_unreachable(NodeId owner, Replica& replica) {
   });
 }
 
-void LockBackup::save_state(SnapshotWriter& writer) const {
+void LockBackup::save_state(StateWriter& writer) const {
   writer.write_count(replicas_.size());
   for (const auto& [owner, replica] : replicas_) {
     writer.write(owner, replica.assignment_epoch);
@@ -100,7 +100,7 @@ void LockBackup::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void LockBackup::restore_state(SnapshotReader& reader) {
+void LockBackup::restore_state(StateReader& reader) {
   for (size_t replica_count = reader.read_count(); replica_count > 0; --replica_count) {
     const auto [owner, assignment_epoch] = reader.read<std::pair<NodeId, uint64_t>>();
     if (!reader.require(is_assigned(owner, assignment_epoch), "a replica is not in the view")) {

@@ -32,8 +32,8 @@ class LockBackup {
   // `owner` is a member. Ignores `update` unless the assignment of `assignment_epoch` is current.
   void handle_update(NodeId owner, uint64_t assignment_epoch, const MirrorUpdate& update);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Shard {
@@ -43,7 +43,7 @@ class LockBackup {
 
     [[nodiscard]] bool is_used() const { return is_complete || !locks.empty(); }
     void set_mode(LockName name, LockMode mode);
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Shard::locks, &Shard::is_complete, &Shard::reported_epoch);
     }
   };

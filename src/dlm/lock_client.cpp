@@ -12,7 +12,7 @@ namespace rollfs {
 namespace {
 
 // Only protocol 1.2 has watchers, and every binary that speaks it knows this section.
-constexpr SnapshotSection kWatcherSection{"dlm.watchers"};
+constexpr StateSection kWatcherSection{"dlm.watchers"};
 
 // Eviction pauses while this many hooks run. Downconversions for other nodes have no limit, since
 // a hook may wait for a lock that depends on one of them.
@@ -431,7 +431,7 @@ void LockClient::end_downconversion(CachedLock& lock, Result<> result) {
   downconversion_finished_.notify_all();
 }
 
-void LockClient::save_state(SnapshotWriter& writer) const {
+void LockClient::save_state(StateWriter& writer) const {
   writer.write_count(locks_.size() - ranges_.count_blank_range_locks());
   visit_locks([&](const CachedLock& lock) {
     if (!ranges_.is_blank_range_lock(lock)) {
@@ -450,7 +450,7 @@ void LockClient::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void LockClient::restore_state(SnapshotReader& reader) {
+void LockClient::restore_state(StateReader& reader) {
   worker_.cancel_all();
   for (size_t count = reader.read_count(); count > 0; --count) {
     CachedLock& lock = open_lock(reader.read<LockName>());

@@ -47,8 +47,8 @@ class LockClient {
   size_t release_idle_locks(ShardIndex shard_index,
                             const std::function<bool(LockName)>& is_selected);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   [[nodiscard]] bool has_restored_sparse_lock() const { return has_restored_sparse_lock_; }
   LockGuard restore_guard(LockName name, LockMode mode);
   // See LockManager::resume_client().

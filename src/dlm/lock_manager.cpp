@@ -16,11 +16,11 @@ constexpr size_t kSmallStateLockCount = 1024;
 constexpr size_t kShrinkStepLockCount = 512;
 constexpr Duration kShrinkStepDelay = 1ms;
 
-constexpr SnapshotSection kMasterSection{"dlm.master", SectionKind::kMandatory};
-constexpr SnapshotSection kBackupSection{"dlm.backup", SectionKind::kMandatory};
-constexpr SnapshotSection kClientSection{"dlm.client", SectionKind::kMandatory};
-constexpr SnapshotSection kMirrorSection{"dlm.mirror", SectionKind::kMandatory};
-constexpr SnapshotSection kMessageSection{"dlm.messages", SectionKind::kMandatory};
+constexpr StateSection kMasterSection{"dlm.master", SectionKind::kMandatory};
+constexpr StateSection kBackupSection{"dlm.backup", SectionKind::kMandatory};
+constexpr StateSection kClientSection{"dlm.client", SectionKind::kMandatory};
+constexpr StateSection kMirrorSection{"dlm.mirror", SectionKind::kMandatory};
+constexpr StateSection kMessageSection{"dlm.messages", SectionKind::kMandatory};
 
 // Combines the roles, and passes each message to one of them in the right view.
 class ShardedLockManager final : public LockManager {
@@ -139,7 +139,7 @@ class ShardedLockManager final : public LockManager {
     }
   }
 
-  void save_state(SnapshotWriter& writer) const override {
+  void save_state(StateWriter& writer) const override {
     writer.save_component(kMasterSection, master_);
     writer.save_component(kBackupSection, backup_);
     writer.save_component(kClientSection, client_);
@@ -147,7 +147,7 @@ class ShardedLockManager final : public LockManager {
     writer.write_section(kMessageSection, [&] { writer.write(deferred_messages_); });
   }
 
-  void restore_state(std::shared_ptr<const View> view, SnapshotReader& reader) override {
+  void restore_state(std::shared_ptr<const View> view, StateReader& reader) override {
     CHECK(!router_.has_view());
     router_.replace_view(std::move(view));
     reader.restore_component(kMasterSection, master_);

@@ -17,8 +17,8 @@ namespace rollfs {
 
 class CachedLock;
 class LockRanges;
-class SnapshotReader;
-class SnapshotWriter;
+class StateReader;
+class StateWriter;
 
 // Shared by the users of one grant, which may remove the nodes that have stopped watching.
 using WatcherList = std::shared_ptr<std::vector<NodeId>>;
@@ -203,10 +203,10 @@ class LockManager {
   // `is_disposable` selects, and drops retained values. Works in short steps, and may be cancelled.
   virtual Task<> shrink_state(std::function<bool(LockName)> is_disposable) = 0;
   // Saves both roles, without guards and waiters, and without the values that this node may write.
-  virtual void save_state(SnapshotWriter& writer) const = 0;
+  virtual void save_state(StateWriter& writer) const = 0;
   // Replaces the first apply_view(); `view` is that of the saving manager. Until resume_client(),
   // the node acts as a master but calls no hook and releases no lock.
-  virtual void restore_state(std::shared_ptr<const View> view, SnapshotReader& reader) = 0;
+  virtual void restore_state(std::shared_ptr<const View> view, StateReader& reader) = 0;
   // Replaces a guard of the saving manager, in the step of restore_state(). Returns an empty guard
   // unless the node holds the lock in `mode`.
   virtual LockGuard restore_guard(LockName name, LockMode mode) = 0;

@@ -309,7 +309,7 @@ void LockMaster::trim_retained_values(size_t max_count) {
   }
 }
 
-void LockMaster::save_state(SnapshotWriter& writer) const {
+void LockMaster::save_state(StateWriter& writer) const {
   for (const auto& shard : shards_) {
     if (shard) {
       writer.write(shard->unreported_nodes, shard->represented_nodes, shard->has_departed_nodes);
@@ -323,7 +323,7 @@ void LockMaster::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void LockMaster::restore_state(SnapshotReader& reader) {
+void LockMaster::restore_state(StateReader& reader) {
   for (ShardIndex index = 0; index < kShardCount; ++index) {
     if (router_.get_master(index) != router_.get_self()) {
       continue;

@@ -38,8 +38,8 @@ class LockMaster {
   [[nodiscard]] size_t get_retained_count() const { return retained_count_; }
   void trim_retained_values(size_t max_count);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct NodeIdHash {

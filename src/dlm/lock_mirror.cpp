@@ -14,7 +14,7 @@ constexpr Duration kReleaseDelay = 10ms;
 // Bounds the time that an update takes on this node and on a backup.
 constexpr size_t kMaxReleasesPerUpdate = 2048;
 
-void write_shard_set(SnapshotWriter& writer, const std::bitset<kShardCount>& shards) {
+void write_shard_set(StateWriter& writer, const std::bitset<kShardCount>& shards) {
   writer.write_count(shards.count());
   for (ShardIndex index = 0; index < kShardCount; ++index) {
     if (shards[index]) {
@@ -23,7 +23,7 @@ void write_shard_set(SnapshotWriter& writer, const std::bitset<kShardCount>& sha
   }
 }
 
-std::bitset<kShardCount> read_shard_set(SnapshotReader& reader) {
+std::bitset<kShardCount> read_shard_set(StateReader& reader) {
   std::bitset<kShardCount> shards;
   for (const ShardIndex index : reader.read<std::vector<ShardIndex>>()) {
     if (reader.require(index < kShardCount, "a mirrored shard is unknown")) {
@@ -406,7 +406,7 @@ Task<> LockMirror::expire_bounds() {
 }
 
 // The bounds are not saved. Their locks count as changed, so the successor lowers the replicas.
-void LockMirror::save_state(SnapshotWriter& writer) const {
+void LockMirror::save_state(StateWriter& writer) const {
   std::vector<LockName> changed_names = raised_names_;
   changed_names.insert(changed_names.end(), lowered_names_.begin(), lowered_names_.end());
   for (const LockNameRange range : bounds_.list_ranges()) {
@@ -428,7 +428,7 @@ void LockMirror::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void LockMirror::restore_state(SnapshotReader& reader) {
+void LockMirror::restore_state(StateReader& reader) {
   reader.read_into(backups_, sent_sequence_, removal_sequence_, lowered_names_,
                    is_acknowledgement_required_);
   if (is_acknowledgement_required_) {

@@ -34,8 +34,8 @@ class LockMirror {
   void record_request(LockName name, LockMode mode);
   void record_release(LockName name, LockMode previous_mode);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   using ShardSet = std::bitset<kShardCount>;
@@ -45,7 +45,7 @@ class LockMirror {
     uint64_t assignment_epoch = 0;
     uint64_t acknowledged_sequence = 0;
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Backup::id, &Backup::assignment_epoch, &Backup::acknowledged_sequence);
     }
   };

@@ -11,7 +11,7 @@ namespace rollfs {
 namespace {
 
 // Only protocol 1.2 has implied locks, and every binary that speaks it knows this section.
-constexpr SnapshotSection kImpliedSection{"dlm.implied_locks", SectionKind::kCritical};
+constexpr StateSection kImpliedSection{"dlm.implied_locks", SectionKind::kCritical};
 
 constexpr int kMaxQuietDurationRatio = 256;
 constexpr int kQuietDurationFactor = 4;
@@ -300,7 +300,7 @@ size_t LockRanges::count_blank_range_locks() const {
                                [](const auto& entry) { return entry.second->lock->is_blank(); });
 }
 
-void LockRanges::save_state(SnapshotWriter& writer) const {
+void LockRanges::save_state(StateWriter& writer) const {
   if (implied_count_ == 0) {
     return;
   }
@@ -315,7 +315,7 @@ void LockRanges::save_state(SnapshotWriter& writer) const {
 }
 
 // A range lock must learn of all its members before it is updated, or it could be released.
-void LockRanges::restore_state(SnapshotReader& reader, const std::vector<CachedLock*>& locks) {
+void LockRanges::restore_state(StateReader& reader, const std::vector<CachedLock*>& locks) {
   reader.read_section(kImpliedSection, [&] {
     for (const LockName name : reader.read<std::vector<LockName>>()) {
       CachedLock* lock = client_.find_lock(name);

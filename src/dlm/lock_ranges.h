@@ -68,9 +68,9 @@ class LockRanges {
   // Such a lock exists only because its members need it, so restore_state() creates it again.
   [[nodiscard]] bool is_blank_range_lock(const CachedLock& lock) const;
   [[nodiscard]] size_t count_blank_range_locks() const;
-  void save_state(SnapshotWriter& writer) const;
+  void save_state(StateWriter& writer) const;
   // `locks` are all the restored locks.
-  void restore_state(SnapshotReader& reader, const std::vector<CachedLock*>& locks);
+  void restore_state(StateReader& reader, const std::vector<CachedLock*>& locks);
 
  private:
   // Lives as long as `lock`, which is not erased while the range has a member in either list.

@@ -277,12 +277,12 @@ void LockResource::notify_holders(LockRouter& router, const LockTable<LockResour
   }
 }
 
-void LockResource::save_state(SnapshotWriter& writer) const {
+void LockResource::save_state(StateWriter& writer) const {
   writer.write(holders_, requests_);
   write_lock_value(writer, value_);
 }
 
-void LockResource::restore_state(SnapshotReader& reader) {
+void LockResource::restore_state(StateReader& reader) {
   reader.read_into(holders_, requests_);
   value_ = read_lock_value(reader);
 }

@@ -42,8 +42,8 @@ class LockResource : public ListHook {
   // `resources` has the locks of the shard.
   void process_queue(LockRouter& router, const LockTable<LockResource>& resources);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Holder {
@@ -53,7 +53,7 @@ class LockResource : public ListHook {
     LockConflicts announced_conflicts;
     bool is_provisional = false;  // `mode` is from a proxy report.
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Holder::node, &Holder::mode, &Holder::announced_mode,
                         &Holder::announced_conflicts, &Holder::is_provisional);
     }
@@ -65,7 +65,7 @@ class LockResource : public ListHook {
     LockQueueing queueing = LockQueueing::kFair;
     bool accepts_read_mode = false;  // Not saved: a grant of `mode` answers the request too.
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Request::node, &Request::mode, &Request::queueing);
     }
   };

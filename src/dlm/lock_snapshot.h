@@ -1,7 +1,7 @@
 // How the lock types are encoded in the state of a live upgrade.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "dlm/lock_codec.h"
 
 namespace rollfs {
@@ -11,9 +11,9 @@ inline constexpr LockMode kLastEnumerator<LockMode> = LockMode::kExclusive;
 template <>
 inline constexpr LockQueueing kLastEnumerator<LockQueueing> = LockQueueing::kYielding;
 template <>
-inline constexpr auto kSnapshotFields<LockName> = std::tuple(&LockName::type, &LockName::number);
+inline constexpr auto kStateFields<LockName> = std::tuple(&LockName::type, &LockName::number);
 template <>
-inline constexpr auto kSnapshotFields<LockConflicts> =
+inline constexpr auto kStateFields<LockConflicts> =
     std::tuple(&LockConflicts::fair_mode, &LockConflicts::yielding_mode);
 
 template <>
@@ -22,7 +22,7 @@ inline constexpr LockValueForm kLastEnumerator<LockValueForm> = LockValueForm::k
 using ShortLockValue = std::array<std::byte, LockValue::kShortSize>;
 
 // Most values are zero, and then take one byte. Long ones exist only with disk format 2.
-inline void write_lock_value(SnapshotWriter& writer, const LockValue& value) {
+inline void write_lock_value(StateWriter& writer, const LockValue& value) {
   const LockValueForm form = get_form(value);
   writer.write(form);
   if (form == LockValueForm::kShort) {
@@ -32,7 +32,7 @@ inline void write_lock_value(SnapshotWriter& writer, const LockValue& value) {
   }
 }
 
-inline LockValue read_lock_value(SnapshotReader& reader) {
+inline LockValue read_lock_value(StateReader& reader) {
   const auto form = reader.read<LockValueForm>();
   if (form == LockValueForm::kShort) {
     return LockValue(reader.read<ShortLockValue>());

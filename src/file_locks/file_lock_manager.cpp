@@ -150,7 +150,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
   [[nodiscard]] uint64_t get_message_count() const override { return message_count_; }
 
   // The snapshots of other nodes are only a cache.
-  void save_state(SnapshotWriter& writer) const override {
+  void save_state(StateWriter& writer) const override {
     writer.write(last_query_id_);
     writer.write_count(files_.size());
     for (const auto& [table_number, file] : files_) {
@@ -162,7 +162,7 @@ class TokenFileLockManager final : public FileLockManager, private LockHooks {
     }
   }
 
-  void restore_state(SnapshotReader& reader) override {
+  void restore_state(StateReader& reader) override {
     reader.read_into(last_query_id_);
     for (size_t count = reader.read_count(); count > 0; --count) {
       const auto table_number = reader.read<uint64_t>();

@@ -79,9 +79,9 @@ class FileLockManager {
   [[nodiscard]] virtual uint64_t get_message_count() const = 0;
 
   // No call may be pending.
-  virtual void save_state(SnapshotWriter& writer) const = 0;
+  virtual void save_state(StateWriter& writer) const = 0;
   // Follows LockManager::restore_state() in the same step.
-  virtual void restore_state(SnapshotReader& reader) = 0;
+  virtual void restore_state(StateReader& reader) = 0;
 };
 
 }  // namespace rollfs

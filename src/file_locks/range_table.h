@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 
 namespace rollfs {
 
@@ -45,9 +45,9 @@ struct FileLock {
 template <>
 inline constexpr FileLockMode kLastEnumerator<FileLockMode> = FileLockMode::kExclusive;
 template <>
-inline constexpr auto kSnapshotFields<LockRange> = std::tuple(&LockRange::first, &LockRange::last);
+inline constexpr auto kStateFields<LockRange> = std::tuple(&LockRange::first, &LockRange::last);
 template <>
-inline constexpr auto kSnapshotFields<FileLock> =
+inline constexpr auto kStateFields<FileLock> =
     std::tuple(&FileLock::range, &FileLock::mode, &FileLock::owner, &FileLock::process_id);
 
 // Ignores the owners.
@@ -69,7 +69,7 @@ class RangeTable {
   [[nodiscard]] const std::vector<FileLock>& get_locks() const { return locks_; }
   [[nodiscard]] bool is_empty() const { return locks_.empty(); }
 
-  static constexpr auto get_snapshot_fields() { return std::tuple(&RangeTable::locks_); }
+  static constexpr auto get_state_fields() { return std::tuple(&RangeTable::locks_); }
 
  private:
   std::vector<FileLock> locks_;

@@ -9,8 +9,8 @@
 
 #include "base/node_id.h"
 #include "base/units.h"
+#include "format/eviction_cause.h"
 #include "format/quarantine.h"
-#include "format/verdicts.h"
 
 namespace rollfs {
 

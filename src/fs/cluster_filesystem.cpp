@@ -28,9 +28,9 @@ constexpr Duration kOrphanStopTimeout = 1s;
 // How long forwarded writes are refused after a flush, which precedes a live upgrade.
 constexpr Duration kHandoverPause = 10s;
 
-constexpr SnapshotSection kReferenceSection{"fs.references", SectionKind::kMandatory};
-constexpr SnapshotSection kOrphanSection{"fs.orphans", SectionKind::kMandatory};
-constexpr SnapshotSection kEpochSection{"fs.epochs", SectionKind::kCritical};
+constexpr StateSection kReferenceSection{"fs.references", SectionKind::kMandatory};
+constexpr StateSection kOrphanSection{"fs.orphans", SectionKind::kMandatory};
+constexpr StateSection kEpochSection{"fs.epochs", SectionKind::kCritical};
 
 // Owns the parts of the filesystem, each of which uses only those declared before it.
 class AssembledFilesystem final : public ClusterFilesystem {
@@ -69,7 +69,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     files_.get_journal().attach_memory(scratch_memory_);  // A predecessor uses it until now.
     open_files_.restore_watches();
     {
-      // Excludes convert_vacant_slots().
+      // Excludes convert_unused_slots().
       const LockGuard slot_guard =
           CO_TRY(co_await volume_.lock(LockType::kSlot, volume_.slot, LockMode::kExclusive));
       CO_TRY(co_await log_.open());
@@ -132,7 +132,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
   Task<Result<>> convert_records() override {
-    CO_TRY(co_await convert_vacant_slots(volume_));
+    CO_TRY(co_await convert_unused_slots(volume_));
     co_return co_await converter_.convert_records();
   }
   Task<Result<uint32_t>> read_conversion_percent() override { return converter_.read_percent(); }
@@ -253,7 +253,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return co_await flush_data();
   }
 
-  void save_state(SnapshotWriter& writer) const override {
+  void save_state(StateWriter& writer) const override {
     writer.save_component(kReferenceSection, references_);
     writer.save_component(kOrphanSection, orphans_);
     space_.get_grace_period().save_state(writer);
@@ -266,7 +266,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
   }
 
-  void restore_state(SnapshotReader& reader) override {
+  void restore_state(StateReader& reader) override {
     reader.restore_component(kReferenceSection, references_);
     reader.restore_component(kOrphanSection, orphans_);
     space_.get_grace_period().restore_state(reader);
@@ -614,8 +614,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
         });
   }
 
-  Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents) override {
-    return watcher_.freeze_subdirectories(std::move(parents));
+  Task<Result<SubdirectoryFreeze>> lock_subdirectories(std::set<InodeId> parents) override {
+    return watcher_.lock_subdirectories(std::move(parents));
   }
 
   Task<Result<std::vector<DirectoryEntry>>> read_directory(InodeId id, uint64_t cookie,

@@ -118,10 +118,10 @@ class ClusterFilesystem : public Filesystem {
   // The same for pending names, of which flush_all() leaves none.
   [[nodiscard]] virtual bool has_pending_names() const = 0;
   // Saves what the disk does not have after flush_all(), such as the references.
-  virtual void save_state(SnapshotWriter& writer) const = 0;
+  virtual void save_state(StateWriter& writer) const = 0;
   // Follows LockManager::restore_state() in the same step. Replay the log before start(), and
   // before any lock is released.
-  virtual void restore_state(SnapshotReader& reader) = 0;
+  virtual void restore_state(StateReader& reader) = 0;
 
   virtual DamageMonitor& get_damage_monitor() = 0;
   virtual Scrubber& get_scrubber() = 0;

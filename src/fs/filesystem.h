@@ -10,7 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "base/units.h"
 #include "format/file_types.h"
 #include "fs/change_receipt.h"
@@ -21,7 +21,7 @@
 namespace rollfs {
 
 template <>
-inline constexpr auto kSnapshotFields<InodeId> = std::tuple(&InodeId::number, &InodeId::generation);
+inline constexpr auto kStateFields<InodeId> = std::tuple(&InodeId::number, &InodeId::generation);
 
 struct Attributes {
   InodeId id;
@@ -208,7 +208,7 @@ inline Result<> check_expected_inodes(const ExpectedInodes& expected, InodeId ac
                                                                       : make_error(ESTALE);
 }
 
-// See Filesystem::freeze_subdirectories(). Destroy it before the filesystem.
+// See Filesystem::lock_subdirectories(). Destroy it before the filesystem.
 using SubdirectoryFreeze = std::shared_ptr<const void>;
 
 struct DirectoryEntry {
@@ -466,7 +466,7 @@ class Filesystem {
                                 ChangeReceipt* receipt = nullptr) = 0;
   // While the result exists, no other node renames or removes a subdirectory of `parents`.
   // Local calls continue.
-  virtual Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> /*parents*/) {
+  virtual Task<Result<SubdirectoryFreeze>> lock_subdirectories(std::set<InodeId> /*parents*/) {
     co_return nullptr;
   }
   // Returns at most `max_count` entries after `cookie`, including "." and "..". Cookie 0 starts

@@ -8,8 +8,8 @@
 #include "membership/inactivity.h"
 #include "membership/initiator_check.h"
 #include "membership/join_calls.h"
+#include "membership/link_check.h"
 #include "membership/messages.h"
-#include "membership/probation.h"
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
 #include "membership/version_policy.h"
@@ -223,7 +223,7 @@ class Joiner {
 
   Task<Result<NodeId>> call_coordinator(Address address) {
     const ProtocolVersion version = view_->active_version;
-    CO_TRY(co_await check_probation(context_, *view_, address));
+    CO_TRY(co_await check_coordinator_link(context_, *view_, address));
     if (context_.options.previous_key != 0) {
       CO_TRY(co_await check_member_links(context_, *view_));
     }

@@ -4,7 +4,7 @@
 #include "membership/fencing.h"
 #include "membership/heartbeat_area.h"
 #include "membership/lost_view.h"
-#include "membership/quarantine/keeper.h"
+#include "membership/quarantine/manager.h"
 #include "membership/retry.h"
 #include "membership/shard_assignment.h"
 #include "membership/stale_keys.h"
@@ -120,7 +120,7 @@ class VolumeRecovery {
         },
         deadline_));
 
-    QuarantineKeeper keeper(
+    QuarantineManager manager(
         loop, context_.writable_disk, context_.superblock,
         {.get_view = [this]() -> const View& { return view_; },
          .commit_change = std::bind_front(&VolumeRecovery::commit_change, this),
@@ -129,9 +129,9 @@ class VolumeRecovery {
              [this] { return context_.loop.get_time() < commit_time_ + view_.timeouts.lease; }});
     context_.request_quarantine = [&](QuarantineRequest request) {
       request.ends_all = context_.options.ends_quarantine;
-      return keeper.execute_request(std::move(request));
+      return manager.execute_request(std::move(request));
     };
-    const ScopeExit detach_keeper([this] { context_.request_quarantine = nullptr; });
+    const ScopeExit detach_manager([this] { context_.request_quarantine = nullptr; });
     std::vector<Task<Result<>>> replays;
     replays.reserve(recoveries.size());
     for (const PendingRecovery& recovery : recoveries) {
@@ -150,7 +150,7 @@ class VolumeRecovery {
   View view_;
   TimePoint deadline_;
   TimePoint commit_time_;
-  std::function<void(View&)> pending_change_;  // Of the QuarantineKeeper.
+  std::function<void(View&)> pending_change_;  // Of the QuarantineManager.
   WaitQueue progress_;
   WaitQueue change_committed_;
 };

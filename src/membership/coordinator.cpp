@@ -203,8 +203,8 @@ void Coordinator::add_stall_victim(ClusterHealth& cluster) {
                             !view.recoveries.empty() || requests_.is_changing_version();
   const TimePoint now = context_.loop.get_time();
   if (const auto verdict =
-          stall_judge_.judge_stalls(cluster.stalls, view.members.size(), is_disturbed, now)) {
-    stall_judge_.record_eviction(now);
+          stall_detector_.detect_stalls(cluster.stalls, view.members.size(), is_disturbed, now)) {
+    stall_detector_.record_eviction(now);
     cluster.evictions.emplace(verdict->victim, verdict->cause);
     std::erase(cluster.reachable, verdict->victim);
   }

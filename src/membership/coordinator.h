@@ -72,8 +72,8 @@ class Coordinator {
   Mutex admission_mutex_;  // Held from the check of a candidate's key to its admission.
   FirstSequences first_sequences_;
   RejoinBackoff backoff_;
-  StallJudge stall_judge_;
-  SuspicionTracker suspicion_{member_.get_lag_judge()};
+  StallDetector stall_detector_;
+  SuspicionTracker suspicion_{member_.get_lag_detector()};
   std::map<NodeId, EvictionCause> required_evictions_;  // Known by other means than timeouts.
   // Registered keys that are in no view, with the time at which each was last known to be in use.
   std::map<ReservationKey, TimePoint> unlisted_keys_;

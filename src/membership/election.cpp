@@ -83,12 +83,12 @@ class CoordinatorWatcher {
     const Timeouts& timeouts = member_.get_timeouts();
     const MemberHealth health =
         member_.get_health(watched_, context_.messenger.get_link_failures());
-    const std::optional<EvictionCause> lag_cause = co_await judge_lag(health);
+    const std::optional<EvictionCause> lag_cause = co_await classify_lag(health);
     if (!lag_cause && !has_missed_heartbeat(health, timeouts) && health.has_heartbeat) {
       co_return false;
     }
     CO_TRY(co_await refresh_holder());
-    const std::optional<EvictionCause> cause = lag_cause ? lag_cause : judge_silence(health);
+    const std::optional<EvictionCause> cause = lag_cause ? lag_cause : classify_silence(health);
     if (!cause || is_holder_new()) {
       co_return false;
     }
@@ -108,15 +108,15 @@ class CoordinatorWatcher {
 
   // A coordinator that lags would take too long to evict itself. While it does, the deputies read
   // all heartbeats and apply its rules.
-  Task<std::optional<EvictionCause>> judge_lag(MemberHealth health) {
+  Task<std::optional<EvictionCause>> classify_lag(MemberHealth health) {
     const ViewPointer view = member_.get_view();
     const Heartbeat* heartbeat = context_.monitor.find_heartbeat(watched_);
     if (heartbeat == nullptr || !heartbeat->lag || !is_deputy(*view, member_.get_id())) {
       co_return std::nullopt;
     }
-    LagJudge& judge = member_.get_lag_judge();
-    judge.record_heartbeat(*heartbeat, context_.loop.get_time());
-    if (judge.has_severe_lag(watched_) || member_.is_coordinator_link_failing() ||
+    LagDetector& detector = member_.get_lag_detector();
+    detector.record_heartbeat(*heartbeat, context_.loop.get_time());
+    if (detector.has_severe_lag(watched_) || member_.is_coordinator_link_failing() ||
         has_missed_heartbeat(health, view->timeouts)) {
       std::vector<NodeId> ids = view->get_member_ids();
       std::erase(ids, member_.get_id());
@@ -124,16 +124,16 @@ class CoordinatorWatcher {
       std::ignore = co_await monitor.read_heartbeats(ids);
       for (const NodeId id : ids) {
         if (const Heartbeat* other = monitor.find_heartbeat(id)) {
-          judge.record_heartbeat(*other, context_.loop.get_time());
+          detector.record_heartbeat(*other, context_.loop.get_time());
         }
       }
     }
-    judge.judge_members(*view, context_.loop.get_time());
-    co_return judge.find_eviction_cause(watched_);
+    detector.classify_members(*view, context_.loop.get_time());
+    co_return detector.find_eviction_cause(watched_);
   }
 
   // Applies the rules that the coordinator applies to the heartbeats of the other members.
-  std::optional<EvictionCause> judge_silence(const MemberHealth& health) {
+  std::optional<EvictionCause> classify_silence(const MemberHealth& health) {
     const Timeouts& timeouts = member_.get_timeouts();
     const TimePoint now = context_.loop.get_time();
     const FailedLink failure{watched_, watched_, health.disk_silence};

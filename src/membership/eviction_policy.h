@@ -11,7 +11,7 @@
 
 namespace rollfs {
 
-// True for the verdicts of LagJudge.
+// True for the verdicts of LagDetector.
 bool is_caused_by_lag(EvictionCause cause);
 // Returns why the suspect `member` has no duties.
 std::string_view format_demotion_cause(const Member& member);

@@ -59,12 +59,12 @@ void evict_for_failed_links(ClusterHealth& cluster, std::vector<FailedLink> link
 void apply_reports(ClusterHealth& cluster, MembershipContext& context, LocalMember& member) {
   const View& view = *member.get_view();
   const TimePoint now = context.loop.get_time();
-  LagJudge& judge = member.get_lag_judge();
+  LagDetector& detector = member.get_lag_detector();
   for (const NodeId id : view.get_member_ids()) {
     const Heartbeat* heartbeat =
         id == member.get_id() ? nullptr : context.monitor.find_heartbeat(id);
     if (heartbeat != nullptr) {
-      judge.record_heartbeat(*heartbeat, now);
+      detector.record_heartbeat(*heartbeat, now);
       if (heartbeat->stall) {
         cluster.stalls.emplace(id, *heartbeat->stall);
       }
@@ -73,10 +73,10 @@ void apply_reports(ClusterHealth& cluster, MembershipContext& context, LocalMemb
   if (const std::optional<StallReport>& stall = member.get_stall()) {
     cluster.stalls.emplace(member.get_id(), *stall);
   }
-  judge.judge_members(view, now);
+  detector.classify_members(view, now);
   for (const NodeId id : view.get_member_ids()) {
-    cluster.has_failure |= judge.has_severe_lag(id);
-    if (const auto cause = judge.find_eviction_cause(id);
+    cluster.has_failure |= detector.has_severe_lag(id);
+    if (const auto cause = detector.find_eviction_cause(id);
         cause && id != member.get_id() && !cluster.leaving.contains(id)) {
       cluster.evictions.emplace(id, *cause);
     }

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "membership/local_member.h"
-#include "membership/stall_judge.h"
+#include "membership/stall_detector.h"
 
 namespace rollfs {
 
@@ -15,7 +15,7 @@ struct ClusterHealth {
   // The remaining members, other than this one, whose heartbeats are current. Sorted by slot.
   std::vector<NodeId> reachable;
   std::vector<NodeId> unreachable;
-  StallJudge::Reports stalls;
+  StallDetector::Reports stalls;
   bool has_failure = false;  // Of a link or a heartbeat, or a severe lag.
 };
 

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -119,11 +119,11 @@ Task<> HeartbeatWriter::flush_heartbeat() {
 }
 
 // The lease stays valid because all processes of a host share the clock.
-void HeartbeatWriter::save_state(SnapshotWriter& writer) const {
+void HeartbeatWriter::save_state(StateWriter& writer) const {
   writer.write(issued_sequence_, lease_expiry_);
 }
 
-void HeartbeatWriter::restore_state(SnapshotReader& reader) {
+void HeartbeatWriter::restore_state(StateReader& reader) {
   reader.read_into(issued_sequence_, lease_expiry_);
 }
 

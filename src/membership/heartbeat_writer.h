@@ -38,8 +38,8 @@ class HeartbeatWriter {
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
   [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   Task<> write_heartbeat();

@@ -12,7 +12,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kObservationSection{"membership.observations"};
+constexpr StateSection kObservationSection{"membership.observations"};
 
 // One slow master makes every member test its links.
 std::vector<NodeId> list_tested_peers(const View& view, NodeId own_id) {
@@ -59,13 +59,14 @@ void LocalMember::add_reports(Heartbeat& heartbeat) {
       heartbeat.stall = context_.callbacks.report_stall();
     }
   } else if (view_ && context_.callbacks.report_stall && !is_leaving_ &&
-             own_stall_judge_.is_stuck(*view_, id_, context_.callbacks.report_stall(), now)) {
+             own_stall_detector_.is_stuck(*view_, id_, context_.callbacks.report_stall(), now)) {
     // The request of the next incarnation to join has this one evicted at once.
     count_probe("membership.stuck_member_resigned");
     end_membership(make_error(kErrorFenced, "it is stuck with a lock that other nodes wait for"));
   }
   stall_ = heartbeat.stall;
-  lag_judge_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag}, now);
+  lag_detector_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag},
+                                 now);
 }
 
 Task<> LocalMember::run_heartbeats() {
@@ -318,7 +319,7 @@ void LocalMember::send_message(NodeId receiver, const MembershipMessage& message
                           encode_membership_message(message, view_->active_version));
 }
 
-void LocalMember::save_state(SnapshotWriter& writer) const {
+void LocalMember::save_state(StateWriter& writer) const {
   writer.write(committed_epoch_);
   heartbeats_.save_state(writer);
   writer.write_section(kObservationSection, [&] {
@@ -326,7 +327,7 @@ void LocalMember::save_state(SnapshotWriter& writer) const {
   });
 }
 
-void LocalMember::restore_state(ViewPointer view, SnapshotReader& reader) {
+void LocalMember::restore_state(ViewPointer view, StateReader& reader) {
   reader.read_into(committed_epoch_);
   heartbeats_.restore_state(reader);
   set_view(std::move(view));

@@ -1,15 +1,15 @@
 // The state of this node as an admitted member: its lease and its view.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "membership/admission.h"
 #include "membership/failure_history.h"
 #include "membership/heartbeat_writer.h"
-#include "membership/lag_judge.h"
+#include "membership/lag_detector.h"
 #include "membership/lag_meter.h"
 #include "membership/membership_context.h"
 #include "membership/messages.h"
-#include "membership/own_stall_judge.h"
+#include "membership/own_stall_detector.h"
 
 namespace rollfs {
 
@@ -51,9 +51,9 @@ class LocalMember {
                                         const std::vector<LinkFailure>& link_failures) const;
   void send_message(NodeId receiver, const MembershipMessage& message);
 
-  void save_state(SnapshotWriter& writer) const;
+  void save_state(StateWriter& writer) const;
   // `view` is that of the saving member.
-  void restore_state(ViewPointer view, SnapshotReader& reader);
+  void restore_state(ViewPointer view, StateReader& reader);
 
   void notify_change() { changed_.notify_all(); }
   // Wakes on a new view, a lease renewal, the end of the membership and notify_change().
@@ -69,7 +69,7 @@ class LocalMember {
     return outcome_ ? TimePoint{} : heartbeats_.get_lease_expiry();
   }
   FailureHistory& get_failure_history() { return failure_history_; }
-  LagJudge& get_lag_judge() { return lag_judge_; }
+  LagDetector& get_lag_detector() { return lag_detector_; }
   // That of the latest heartbeat.
   [[nodiscard]] const std::optional<StallReport>& get_stall() const { return stall_; }
   // The coordinators that this member has preempted, and why.
@@ -107,8 +107,8 @@ class LocalMember {
   uint64_t observed_success_count_ = 0;  // Of `heartbeats_`, at the last observe_members().
   FailureHistory failure_history_;
   LagMeter lag_meter_;
-  LagJudge lag_judge_;
-  OwnStallJudge own_stall_judge_;
+  LagDetector lag_detector_;
+  OwnStallDetector own_stall_detector_;
   uint64_t report_count_ = 0;
   std::optional<StallReport> stall_;
   std::map<NodeId, EvictionCause> depositions_;

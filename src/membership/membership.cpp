@@ -72,12 +72,12 @@ class Membership::Incarnation {
     co_return *member_->get_outcome();
   }
 
-  void save_state(SnapshotWriter& writer) const {
+  void save_state(StateWriter& writer) const {
     writer.write(member_->get_id(), encode_view_delta(View{}, *member_->get_view()));
     member_->save_state(writer);
   }
 
-  Result<> restore_state(SnapshotReader& reader) {
+  Result<> restore_state(StateReader& reader) {
     const auto id = reader.read<NodeId>();
     const auto encoded_view = reader.read<Bytes>();
     TRY(reader.get_status());
@@ -295,9 +295,9 @@ Task<Result<>> Membership::end_quarantine() {
 
 bool Membership::is_changing_version() const { return incarnation_->is_changing_version(); }
 
-void Membership::save_state(SnapshotWriter& writer) const { incarnation_->save_state(writer); }
+void Membership::save_state(StateWriter& writer) const { incarnation_->save_state(writer); }
 
-Result<> Membership::restore_state(SnapshotReader& reader) {
+Result<> Membership::restore_state(StateReader& reader) {
   return incarnation_->restore_state(reader);
 }
 

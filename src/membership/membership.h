@@ -97,10 +97,10 @@ class Membership {
   Task<Result<>> end_quarantine();
 
   // Requires a successful join(). A coordinator saves nothing more than another member.
-  void save_state(SnapshotWriter& writer) const;
+  void save_state(StateWriter& writer) const;
   // These two replace join(). The first one makes the getters valid and gives the Messenger its
   // members, without a call of `on_view`. The second one starts the tasks of the member.
-  Result<> restore_state(SnapshotReader& reader);
+  Result<> restore_state(StateReader& reader);
   void resume();
 
   // The `previous_key` of the next incarnation. It can change until the admission.

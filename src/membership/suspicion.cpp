@@ -31,9 +31,10 @@ bool SuspicionTracker::observe_links(const View& view, const Messenger& messenge
     const bool is_failing = has_failure && (member.is_unreachable() || failure->is_process_dead ||
                                             (is_connected && failure->duration >= timeout));
     const auto suspicion = suspicions_.find(member.id);
-    // A suspect of the previous coordinator starts a new probation.
+    // A suspect of the previous coordinator starts a new demotion backoff.
     const bool is_inherited = member.is_suspect && suspicion == suspicions_.end();
-    if (is_failing || is_inherited || lag_judge_.get_demotion_cause(member.id) != LagCause::kNone) {
+    if (is_failing || is_inherited ||
+        lag_detector_.get_demotion_cause(member.id) != LagCause::kNone) {
       record_failure(member, is_failing || (is_inherited && member.is_unreachable()), now);
     } else if (suspicion != suspicions_.end()) {
       suspicion->second.is_failing = false;
@@ -47,7 +48,7 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
   for (Member& member : next.members) {
     if (const auto history = histories_.find(member.node_name);
         history != histories_.end() && member.id.incarnation == next.epoch) {
-      suspicions_[member.id] = {.probation_end = now + history->second.probation};
+      suspicions_[member.id] = {.backoff_end = now + history->second.demotion_backoff};
     }
     const bool was_suspect = std::exchange(member.is_suspect, is_suspect(next, member, now));
     const LagCause earlier_cause =
@@ -56,7 +57,7 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
       count_probe("membership.demoted");
       log_warning("view {} demotes node {} ({}): {}: {}", next.epoch, member.id.slot,
                   member.node_name, format_demotion_cause(member),
-                  lag_judge_.describe_lag(member.id));
+                  lag_detector_.describe_lag(member.id));
     } else if (was_suspect != member.is_suspect) {
       count_probe(member.is_suspect ? "membership.suspected" : "membership.suspicion_cleared");
       log_info("view {} {} node {} ({})", next.epoch, member.is_suspect ? "suspects" : "clears",
@@ -71,22 +72,23 @@ LagCause SuspicionTracker::get_lag_cause(const View& view, const Member& member,
     return LagCause::kNone;
   }
   const Suspicion& suspicion = suspicions_.at(member.id);
-  return now < suspicion.link_probation_end ? LagCause::kNone : suspicion.lag_cause;
+  return now < suspicion.link_backoff_end ? LagCause::kNone : suspicion.lag_cause;
 }
 
 void SuspicionTracker::record_failure(const Member& member, bool is_unreachable, TimePoint now) {
   History& history = histories_[member.node_name];
   Suspicion& suspicion = suspicions_[member.id];
   if (!suspicion.is_failing) {
-    history.probation = std::clamp(2 * history.probation, kMinProbation, kMaxProbation);
+    history.demotion_backoff =
+        std::clamp(2 * history.demotion_backoff, kMinDemotionBackoff, kMaxDemotionBackoff);
   }
   history.failure_time = now;
   suspicion.is_failing = true;
-  suspicion.probation_end = now + history.probation;
+  suspicion.backoff_end = now + history.demotion_backoff;
   if (is_unreachable) {
-    suspicion.link_probation_end = suspicion.probation_end;
+    suspicion.link_backoff_end = suspicion.backoff_end;
   }
-  const LagCause cause = lag_judge_.get_demotion_cause(member.id);
+  const LagCause cause = lag_detector_.get_demotion_cause(member.id);
   suspicion.lag_cause = cause != LagCause::kNone ? cause : member.lag_cause;
 }
 
@@ -95,7 +97,7 @@ bool SuspicionTracker::is_suspect(const View& view, const Member& member, TimePo
   // Shards that move now would wait for the recovery if this member failed again.
   const bool must_wait = member.is_suspect && !view.recoveries.empty();
   return member.id != view.coordinator && suspicion != suspicions_.end() &&
-         (now < suspicion->second.probation_end || must_wait);
+         (now < suspicion->second.backoff_end || must_wait);
 }
 
 }  // namespace rollfs

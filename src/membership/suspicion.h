@@ -4,7 +4,7 @@
 #include <map>
 
 #include "format/view.h"
-#include "membership/lag_judge.h"
+#include "membership/lag_detector.h"
 #include "rpc/messenger.h"
 
 namespace rollfs {
@@ -12,13 +12,14 @@ namespace rollfs {
 // Runs on the coordinator. Its decisions affect latency, never safety.
 class SuspicionTracker {
  public:
-  // A suspect is cleared once it has worked promptly for its probation and no recovery is pending.
-  // The probation starts at the minimum, and doubles with each further failure in the history.
-  static constexpr Duration kMinProbation = 2s;
-  static constexpr Duration kMaxProbation = 32s;
+  // A suspect is cleared once it has worked promptly for its demotion backoff and no recovery is
+  // pending. The demotion backoff starts at the minimum, and doubles with each further failure in
+  // the history.
+  static constexpr Duration kMinDemotionBackoff = 2s;
+  static constexpr Duration kMaxDemotionBackoff = 32s;
   static constexpr Duration kHistoryDuration = 5min;
 
-  explicit SuspicionTracker(const LagJudge& lag_judge) : lag_judge_(lag_judge) {}
+  explicit SuspicionTracker(const LagDetector& lag_detector) : lag_detector_(lag_detector) {}
 
   // Returns true if mark_suspects() would change `view`, whose coordinator is the observer.
   bool observe_links(const View& view, const Messenger& messenger, TimePoint now);
@@ -28,13 +29,13 @@ class SuspicionTracker {
  private:
   struct History {
     TimePoint failure_time;  // The latest observation of a failure.
-    Duration probation{};
+    Duration demotion_backoff{};
   };
 
   struct Suspicion {
     bool is_failing = false;
-    TimePoint probation_end;
-    TimePoint link_probation_end = probation_end;
+    TimePoint backoff_end;
+    TimePoint link_backoff_end = backoff_end;
     LagCause lag_cause = LagCause::kNone;  // The latest.
   };
 
@@ -42,7 +43,7 @@ class SuspicionTracker {
   [[nodiscard]] LagCause get_lag_cause(const View& view, const Member& member, TimePoint now) const;
   [[nodiscard]] bool is_suspect(const View& view, const Member& member, TimePoint now) const;
 
-  const LagJudge& lag_judge_;
+  const LagDetector& lag_detector_;
   std::map<std::string, History> histories_;  // By node name.
   // By incarnation, since a restarted node can join before its previous incarnation is evicted.
   std::map<NodeId, Suspicion> suspicions_;

@@ -19,11 +19,11 @@ namespace {
 
 constexpr Duration kSecretPollInterval = 1s;
 
-constexpr SnapshotSection kInitiatorSection{"disk.initiator", SectionKind::kMandatory};
-constexpr SnapshotSection kListenerSection{"rpc.listener", SectionKind::kMandatory};
-constexpr SnapshotSection kMembershipSection{"membership", SectionKind::kMandatory};
-constexpr SnapshotSection kSessionSection{"rpc.sessions", SectionKind::kMandatory};
-constexpr SnapshotSection kFileLockSection{"file_locks", SectionKind::kMandatory};
+constexpr StateSection kInitiatorSection{"disk.initiator", SectionKind::kMandatory};
+constexpr StateSection kListenerSection{"rpc.listener", SectionKind::kMandatory};
+constexpr StateSection kMembershipSection{"membership", SectionKind::kMandatory};
+constexpr StateSection kSessionSection{"rpc.sessions", SectionKind::kMandatory};
+constexpr StateSection kFileLockSection{"file_locks", SectionKind::kMandatory};
 
 }  // namespace
 
@@ -265,7 +265,7 @@ Task<Result<>> Incarnation::suspend() {
   co_return {};
 }
 
-Result<> Incarnation::save_state(SnapshotWriter& writer) const {
+Result<> Incarnation::save_state(StateWriter& writer) const {
   if (failure_) {
     return Failure(*failure_);
   }
@@ -292,7 +292,7 @@ Result<> Incarnation::save_state(SnapshotWriter& writer) const {
   return {};
 }
 
-Result<> Incarnation::restore_state(SnapshotReader& reader, ConnectionsByAddress connections) {
+Result<> Incarnation::restore_state(StateReader& reader, ConnectionsByAddress connections) {
   reader.read_section(kInitiatorSection, [&] { disk_.restore_initiator(reader); });
   TRY(reader.read_section(kListenerSection, [&]() -> Result<> {
     messenger_ = TRY(Messenger::restore_listener(dependencies_.environment,

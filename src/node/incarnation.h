@@ -53,9 +53,9 @@ class Incarnation {
   Task<Result<>> prepare_handover();
   Task<Result<>> suspend();
   void resume_disk() { disk_.resume(); }
-  Result<> save_state(SnapshotWriter& writer) const;
+  Result<> save_state(StateWriter& writer) const;
   // These two replace join(). The second one returns once the filesystem accepts calls.
-  Result<> restore_state(SnapshotReader& reader, ConnectionsByAddress connections);
+  Result<> restore_state(StateReader& reader, ConnectionsByAddress connections);
   Task<Result<>> continue_restored();
 
   [[nodiscard]] const Superblock& get_superblock() const { return dependencies_.superblock; }

@@ -163,7 +163,7 @@ class RejoiningNode final : public Node {
     }
   }
 
-  Task<Result<Snapshot>> describe_handover() override {
+  Task<Result<SavedState>> describe_handover() override {
     if (options_.mount.is_snapshot) {
       co_return make_error(EOPNOTSUPP, "a snapshot has no live upgrade; mount it again instead");
     }
@@ -173,9 +173,9 @@ class RejoiningNode final : public Node {
       co_await sleep_for(environment_.loop, kVersionChangePollInterval);
     }
     CO_TRY(check_handover_allowed());
-    SnapshotWriter writer(kBaseHandoverFormat);
+    StateWriter writer(kBaseHandoverFormat);
     writer.write(*volume_id_, incarnation_->get_membership().get_view()->active_version);
-    co_return writer.take_snapshot();
+    co_return writer.take_state();
   }
 
   Task<Result<>> prepare_handover() override {
@@ -196,7 +196,7 @@ class RejoiningNode final : public Node {
     co_return {};
   }
 
-  Result<> save_state(SnapshotWriter& writer) override {
+  Result<> save_state(StateWriter& writer) override {
     TRY(check_handover_allowed());
     if (!is_suspended_) {
       return make_error(EBUSY, "the node has rejoined since its suspension");
@@ -213,8 +213,8 @@ class RejoiningNode final : public Node {
     }
   }
 
-  Task<Result<>> check_handover(Snapshot description) override {
-    SnapshotReader reader(kBaseHandoverFormat, std::move(description));
+  Task<Result<>> check_handover(SavedState description) override {
+    StateReader reader(kBaseHandoverFormat, std::move(description));
     volume_id_ = reader.read<VolumeId>();
     const auto active_version = reader.read<ProtocolVersion>();
     CO_TRY(reader.check_complete());
@@ -231,7 +231,7 @@ class RejoiningNode final : public Node {
     co_return {};
   }
 
-  Result<> restore_state(SnapshotReader& reader) override {
+  Result<> restore_state(StateReader& reader) override {
     CHECK(state_ == NodeState::kStopped && checked_disk_.device != nullptr);
     const auto encoded_superblock = reader.read<Bytes>();
     reader.read_into(rejoin_count_, earlier_lock_message_count_);

@@ -1,7 +1,7 @@
 // How a running node moves into another process, which continues the same incarnation.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/task.h"
 
 namespace rollfs {
@@ -16,23 +16,23 @@ class NodeHandover {
   // protocol version changes.
 
   // Returns the argument of check_handover().
-  virtual Task<Result<Snapshot>> describe_handover() = 0;
+  virtual Task<Result<SavedState>> describe_handover() = 0;
   // Shortens the later suspend() by doing most of its writes while the frontend still serves.
   virtual Task<Result<>> prepare_handover() = 0;
   // Makes every returned call durable and holds back all disk commands. The frontend has no pending
   // call. The node runs on if this fails or is cancelled.
   virtual Task<Result<>> suspend() = 0;
   // Changes nothing. Afterward the event loop must not run while the successor can.
-  virtual Result<> save_state(SnapshotWriter& writer) = 0;
+  virtual Result<> save_state(StateWriter& writer) = 0;
   // Undoes suspend().
   virtual void resume() = 0;
 
   // The successor, which then calls Node::start().
 
   // Opens the disk and checks the volume and the active protocol version. Only reads.
-  virtual Task<Result<>> check_handover(Snapshot description) = 0;
+  virtual Task<Result<>> check_handover(SavedState description) = 0;
   // Writes and sends nothing until the event loop runs. After an error the node is stopped.
-  virtual Result<> restore_state(SnapshotReader& reader) = 0;
+  virtual Result<> restore_state(StateReader& reader) = 0;
 };
 
 }  // namespace rollfs

@@ -7,7 +7,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kObligationSection{"node.obligations"};
+constexpr StateSection kObligationSection{"node.obligations"};
 constexpr Duration kSampleInterval = 97ms;  // Shares no period with another timer.
 constexpr Duration kMaxComputingTime = 3s;  // Of one sample, which can include a pause.
 
@@ -47,13 +47,13 @@ Task<> StallMonitor::sample_waits() {
   }
 }
 
-void StallMonitor::save_state(SnapshotWriter& writer) const {
+void StallMonitor::save_state(StateWriter& writer) const {
   if (tracker_.report_stall()) {
     writer.save_component(kObligationSection, tracker_);
   }
 }
 
-void StallMonitor::restore_state(SnapshotReader& reader) {
+void StallMonitor::restore_state(StateReader& reader) {
   reader.restore_component(kObligationSection, tracker_);
 }
 

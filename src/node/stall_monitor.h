@@ -17,8 +17,8 @@ class StallMonitor {
 
   [[nodiscard]] std::optional<StallReport> report_stall() const { return tracker_.report_stall(); }
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   Task<> sample_waits();

@@ -132,7 +132,7 @@ std::optional<LockName> StallTracker::find_stalled_name() const {
   return longest->first;
 }
 
-void StallTracker::save_state(SnapshotWriter& writer) const {
+void StallTracker::save_state(StateWriter& writer) const {
   writer.write_count(obligations_.size());
   for (const auto& [name, obligation] : obligations_) {
     writer.write(name.type, name.number, obligation.age, obligation.unexcused_time,
@@ -140,7 +140,7 @@ void StallTracker::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void StallTracker::restore_state(SnapshotReader& reader) {
+void StallTracker::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     Obligation& obligation = obligations_[{reader.read<uint8_t>(), reader.read<uint64_t>()}];
     for (Duration* time : {&obligation.age, &obligation.unexcused_time, &obligation.idle_time}) {

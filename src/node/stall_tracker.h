@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "dlm/wait_ledger.h"
 #include "format/heartbeat.h"
 
@@ -28,8 +28,8 @@ class StallTracker {
   // Returns the obligation that StallReport::local_stall refers to, if that is kMinAge or more.
   [[nodiscard]] std::optional<LockName> find_stalled_name() const;
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Obligation {

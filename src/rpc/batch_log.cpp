@@ -67,11 +67,11 @@ std::vector<ByteSpan> BatchLog::list_batches() const {
   return batches;
 }
 
-void BatchLog::save_state(SnapshotWriter& writer) const {
+void BatchLog::save_state(StateWriter& writer) const {
   writer.write(list_batches(), get_open_messages());
 }
 
-void BatchLog::restore_state(SnapshotReader& reader) {
+void BatchLog::restore_state(StateReader& reader) {
   for (const Bytes& batch : reader.read<std::vector<Bytes>>()) {
     ByteReader input(batch);
     const auto header = input.read<BatchHeader>();

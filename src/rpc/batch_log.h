@@ -1,7 +1,7 @@
 // The batches of one session that the peer has not acknowledged, and the one being filled.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "rpc/wire_format.h"
 
 namespace rollfs {
@@ -25,8 +25,8 @@ class BatchLog {
   [[nodiscard]] ByteSpan get_oldest_batch() const { return get_batch(sealed_begin_); }
   [[nodiscard]] std::vector<ByteSpan> list_batches() const;
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   [[nodiscard]] ByteSpan get_batch(size_t offset) const;

@@ -20,7 +20,7 @@ struct SavedMessage {
   Channel channel;
   Buffer payload;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&SavedMessage::sender, &SavedMessage::channel, &SavedMessage::payload);
   }
 };
@@ -88,7 +88,7 @@ void Inbox::deliver_next_message() {
   }
 }
 
-void Inbox::save_state(SnapshotWriter& writer) const {
+void Inbox::save_state(StateWriter& writer) const {
   std::vector<SavedMessage> messages;
   for (const ByteSpan records : {ByteSpan(unhandled_), ByteSpan(queue_).subspan(delivered_size_)}) {
     for (ByteReader reader(records); !reader.get_remaining().empty();) {
@@ -100,7 +100,7 @@ void Inbox::save_state(SnapshotWriter& writer) const {
   writer.write(messages);
 }
 
-void Inbox::restore_state(SnapshotReader& reader) {
+void Inbox::restore_state(StateReader& reader) {
   for (const SavedMessage& message : reader.read<std::vector<SavedMessage>>()) {
     add_message(message.sender, message.channel, message.payload.get_span());
   }

@@ -1,7 +1,7 @@
 // The queue between the connections and the channel handlers.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "rpc/wire_format.h"
 #include "runtime/task_scope.h"
 
@@ -24,8 +24,8 @@ class Inbox {
   [[nodiscard]] bool is_full() const { return queue_.size() + unhandled_.size() >= kMaxQueuedSize; }
   Suspension wait_for_delivery() { return delivered_.wait(); }
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   static constexpr size_t kMaxQueuedSize = 64 * kMiB;

@@ -172,9 +172,9 @@ class NetworkMessenger final : public Messenger {
     });
   }
 
-  void save_listener(SnapshotWriter& writer) const override { listener_->save_state(writer); }
+  void save_listener(StateWriter& writer) const override { listener_->save_state(writer); }
 
-  void save_sessions(SnapshotWriter& writer) const override {
+  void save_sessions(StateWriter& writer) const override {
     inbox_.save_state(writer);
     writer.write_count(std::ranges::count_if(
         members_, [](const MemberEntry& member) { return member.session != nullptr; }));
@@ -186,7 +186,7 @@ class NetworkMessenger final : public Messenger {
     }
   }
 
-  void restore_sessions(SnapshotReader& reader, ConnectionsByAddress connections) override {
+  void restore_sessions(StateReader& reader, ConnectionsByAddress connections) override {
     inbox_.restore_state(reader);
     for (size_t count = reader.read_count(); count > 0; --count) {
       MemberEntry* member = find_member(reader.read<NodeId>());
@@ -366,7 +366,7 @@ Result<std::unique_ptr<Messenger>> Messenger::create(Environment environment, co
 
 Result<std::unique_ptr<Messenger>> Messenger::restore_listener(Environment environment,
                                                                const Secret& secret,
-                                                               SnapshotReader& reader) {
+                                                               StateReader& reader) {
   std::unique_ptr<Listener> listener = TRY(environment.network.restore_listener(reader));
   return std::make_unique<NetworkMessenger>(environment, secret, std::move(listener));
 }

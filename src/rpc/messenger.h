@@ -45,7 +45,7 @@ class Messenger : public Transport {
   // Takes over the listening socket of save_listener(), and otherwise equals create().
   static Result<std::unique_ptr<Messenger>> restore_listener(Environment environment,
                                                              const Secret& secret,
-                                                             SnapshotReader& reader);
+                                                             StateReader& reader);
 
   // Includes the port that was assigned for port 0.
   [[nodiscard]] virtual Address get_address() const = 0;
@@ -89,12 +89,12 @@ class Messenger : public Transport {
   // Returns that of the last answered probe of `peer`, or zero.
   [[nodiscard]] virtual Duration get_round_trip_time(NodeId peer) = 0;
 
-  virtual void save_listener(SnapshotWriter& writer) const = 0;
+  virtual void save_listener(StateWriter& writer) const = 0;
   // Saves the undelivered messages of both directions. Calls in progress are not saved.
-  virtual void save_sessions(SnapshotWriter& writer) const = 0;
+  virtual void save_sessions(StateWriter& writer) const = 0;
   // Follows set_members() with the members of the saving Messenger, and precedes any send().
   // A session that has none of `connections` opens its own.
-  virtual void restore_sessions(SnapshotReader& reader, ConnectionsByAddress connections) = 0;
+  virtual void restore_sessions(StateReader& reader, ConnectionsByAddress connections) = 0;
 };
 
 }  // namespace rollfs

@@ -422,12 +422,12 @@ std::optional<LinkFailure> Session::get_link_failure() const {
                      .duration_before_refusal = duration_before_refusal_};
 }
 
-void Session::save_state(SnapshotWriter& writer) const {
+void Session::save_state(StateWriter& writer) const {
   writer.write(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_);
   batches_.save_state(writer);
 }
 
-void Session::restore_state(SnapshotReader& reader, std::unique_ptr<Connection> authenticated) {
+void Session::restore_state(StateReader& reader, std::unique_ptr<Connection> authenticated) {
   reader.read_into(sent_sequence_, received_sequence_, is_abandoned_, progress_tick_count_);
   batches_.restore_state(reader);
   reader.require(batches_.get_batch_count() <= sent_sequence_, "a batch was never numbered");

@@ -50,8 +50,8 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
 
   // The connection is not part of the state: the restored session continues on `authenticated`,
   // or opens a connection if that is null or fails.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader, std::unique_ptr<Connection> authenticated);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader, std::unique_ptr<Connection> authenticated);
 
  private:
   // Sending.

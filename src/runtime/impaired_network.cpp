@@ -221,7 +221,7 @@ class ImpairedListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
-  void save_state(SnapshotWriter& writer) const override { listener_->save_state(writer); }
+  void save_state(StateWriter& writer) const override { listener_->save_state(writer); }
 
  private:
   Impairment& impairment_;
@@ -238,7 +238,7 @@ class NetworkDecorator final : public ImpairedNetwork {
     return std::make_unique<ImpairedListener>(impairment_, std::move(listener));
   }
 
-  Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override {
+  Result<std::unique_ptr<Listener>> restore_listener(StateReader& reader) override {
     std::unique_ptr<Listener> listener = TRY(network_.restore_listener(reader));
     return std::make_unique<ImpairedListener>(impairment_, std::move(listener));
   }

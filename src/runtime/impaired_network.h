@@ -4,13 +4,13 @@
 #include <memory>
 #include <vector>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/environment.h"
 
 namespace rollfs {
 
 template <>
-inline constexpr auto kSnapshotFields<Address> = std::tuple(&Address::host, &Address::port);
+inline constexpr auto kStateFields<Address> = std::tuple(&Address::host, &Address::port);
 
 // Selects the traffic that is held back, as TCP would during an outage, until a later filter
 // releases it. Both directions together isolate the node.
@@ -21,7 +21,7 @@ struct TrafficFilter {
   // selects every connection.
   std::vector<Address> peers;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&TrafficFilter::blocks_outgoing, &TrafficFilter::blocks_incoming,
                       &TrafficFilter::peers);
   }

@@ -11,8 +11,8 @@
 
 namespace rollfs {
 
-class SnapshotReader;
-class SnapshotWriter;
+class StateReader;
+class StateWriter;
 
 struct Address {
   std::string host;
@@ -76,7 +76,7 @@ class Listener {
   // Includes the port that was assigned for port 0.
   [[nodiscard]] virtual Address get_address() const = 0;
   // Lets another process accept on the address, without a moment in which it refuses connections.
-  virtual void save_state(SnapshotWriter& writer) const = 0;
+  virtual void save_state(StateWriter& writer) const = 0;
 };
 
 class Network {
@@ -85,7 +85,7 @@ class Network {
 
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
   // The inverse of Listener::save_state().
-  virtual Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) = 0;
+  virtual Result<std::unique_ptr<Listener>> restore_listener(StateReader& reader) = 0;
   // Has no timeout of its own. Fails with ECONNREFUSED if the host has no listener on the port.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
 };

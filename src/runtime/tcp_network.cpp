@@ -3,7 +3,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/socket_address.h"
 
 namespace rollfs {
@@ -74,7 +74,7 @@ class TcpListener final : public Listener {
     return get_socket_address(socket_.descriptor.get());
   }
 
-  void save_state(SnapshotWriter& writer) const override {
+  void save_state(StateWriter& writer) const override {
     writer.write_descriptor(socket_.descriptor.get());
   }
 
@@ -99,7 +99,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
   return std::make_unique<TcpListener>(reactor_, context_, std::move(socket));
 }
 
-Result<std::unique_ptr<Listener>> TcpNetwork::restore_listener(SnapshotReader& reader) {
+Result<std::unique_ptr<Listener>> TcpNetwork::restore_listener(StateReader& reader) {
   FileDescriptor descriptor = reader.read_descriptor();
   TRY(reader.get_status());
   WatchedSocket socket = TRY(watch_socket(reactor_, std::move(descriptor)));

@@ -12,7 +12,7 @@ class TcpNetwork final : public Network {
 
   // Blocks if the host is a name.
   Result<std::unique_ptr<Listener>> listen(const Address& address) override;
-  Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override;
+  Result<std::unique_ptr<Listener>> restore_listener(StateReader& reader) override;
   // Tries each address of the host in turn.
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;
   Result<std::unique_ptr<Connection>> adopt_socket(FileDescriptor descriptor);

@@ -7,7 +7,7 @@
 
 #include <latch>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "disk/content_signature.h"
 #include "disk_fixture.h"
 #include "mock_reservation_port.h"
@@ -153,12 +153,12 @@ TEST_P(KernelDeviceTest, HostLockOutlivesTheDeviceWhileAReservationCommandRuns) 
 
 TEST_P(KernelDeviceTest, SuccessorInheritsTheKeyAndTheHostLock) {
   ASSERT_OK(run_task(device_->register_key(7)));
-  SnapshotWriter writer(1);
+  StateWriter writer(1);
   device_->save_initiator(writer);
   const auto successor = open_device(0s);
   EXPECT_CALL(*port_, register_key).Times(0);
   EXPECT_CALL(*port_, preempt_and_abort(7, 8));
-  SnapshotReader reader(1, writer.take_snapshot().value());
+  StateReader reader(1, writer.take_state().value());
   successor->restore_initiator(reader);
   ASSERT_OK(reader.check_complete());
   device_.reset();

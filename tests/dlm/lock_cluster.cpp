@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -88,11 +88,11 @@ void LockNode::apply_view(std::shared_ptr<const View> view) {
 }
 
 void LockNode::restore_manager(const LockManagerOptions& options) {
-  SnapshotWriter writer(2);
+  StateWriter writer(2);
   manager_->save_state(writer);
   manager_.reset();
   manager_ = LockManager::create(process_.get_environment(), *this, id_, options);
-  SnapshotReader reader(2, writer.take_snapshot().value());
+  StateReader reader(2, writer.take_state().value());
   manager_->restore_state(view_, reader);
   EXPECT_TRUE(reader.check_complete());
 }

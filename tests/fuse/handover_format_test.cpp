@@ -37,13 +37,13 @@ void expect_bytes(ByteSpan bytes, std::string_view expected) {
 
 template <typename T>
 void expect_encoding(const T& value, std::string_view expected) {
-  SnapshotWriter writer(kBaseHandoverFormat);
+  StateWriter writer(kBaseHandoverFormat);
   writer.write(value);
-  expect_bytes(writer.take_snapshot()->bytes, expected);
+  expect_bytes(writer.take_state()->bytes, expected);
 }
 
 void expect_section(const Bytes& state, std::string_view tag, std::string_view expected) {
-  SnapshotReader reader(kFormat, {state});
+  StateReader reader(kFormat, {state});
   Bytes content;
   reader.read_section({tag}, [&] {
     for (auto value = reader.read<uint8_t>(); reader.get_status(); value = reader.read<uint8_t>()) {
@@ -80,18 +80,18 @@ TEST(HandoverFormatTest, EncodesFileHandle) {
 
 TEST(HandoverFormatTest, EncodesKernelMount) {
   constexpr std::string_view kMount = "02000000 2f6d 2a00000000000000 01";
-  Snapshot snapshot{parse_hex(kMount)};
+  SavedState snapshot{parse_hex(kMount)};
   snapshot.descriptors.push_back(open_null_device());
   snapshot.descriptors.push_back(open_null_device());
   const int device = snapshot.descriptors.front().get();
-  SnapshotReader reader(kBaseHandoverFormat, std::move(snapshot));
+  StateReader reader(kBaseHandoverFormat, std::move(snapshot));
   const KernelMount mount = KernelMount::restore_state(reader).value();
   EXPECT_OK(reader.check_complete());
   EXPECT_EQ(mount.get_mountpoint(), "/m");
   EXPECT_EQ(mount.get_channel().get_descriptor(), device);
-  SnapshotWriter writer(kBaseHandoverFormat);
+  StateWriter writer(kBaseHandoverFormat);
   mount.save_state(writer);
-  expect_bytes(writer.take_snapshot()->bytes, kMount);
+  expect_bytes(writer.take_state()->bytes, kMount);
 }
 
 TEST(HandoverFormatTest, EncodesAndDecodesInodeTable) {
@@ -109,13 +109,13 @@ TEST(HandoverFormatTest, EncodesAndDecodesInodeTable) {
   directory.is_recently_used = false;
   table.erase_inode(3);
   table.mark_freed(4);
-  SnapshotWriter writer(kFormat);
+  StateWriter writer(kFormat);
   table.save_state(writer);
-  const Bytes state = writer.take_snapshot()->bytes;
+  const Bytes state = writer.take_state()->bytes;
   expect_section(state, "fuse.inodes", kInodeTable);
 
   InodeTable restored;
-  SnapshotReader reader(kFormat, {state});
+  StateReader reader(kFormat, {state});
   restored.restore_state(reader);
   ASSERT_OK(reader.check_complete());
   EXPECT_EQ(restored.find_inode({7, 3}), 2);
@@ -131,8 +131,8 @@ class SessionStateTest : public testing::Test {
     session_.reset();
     session_ = TRY(FuseSession::create(*reactor_, FuseChannel(device_.first.get_descriptor()),
                                        *shared_state_, {}));
-    Snapshot snapshot{{bytes.begin(), bytes.end()}};
-    SnapshotReader reader(kFormat, std::move(snapshot));
+    SavedState snapshot{{bytes.begin(), bytes.end()}};
+    StateReader reader(kFormat, std::move(snapshot));
     InodeTable table;
     table.restore_state(reader);
     TRY(reader.get_status());
@@ -181,9 +181,9 @@ class SessionStateTest : public testing::Test {
 TEST_F(SessionStateTest, SavesWhatItRestoredAndSendsNothing) {
   ASSERT_OK(restore_session(state_));
   EXPECT_OK(check_inherited_protocol(session_->get_protocol().value()));
-  SnapshotWriter writer(kFormat);
+  StateWriter writer(kFormat);
   ASSERT_OK(session_->save_state(writer));
-  const Snapshot snapshot = writer.take_snapshot().value();
+  const SavedState snapshot = writer.take_state().value();
   for (const auto& [tag, hex] : kSessionSections) {
     expect_section(snapshot.bytes, tag, hex);
   }
@@ -206,14 +206,14 @@ TEST_F(SessionStateTest, SavesTheOptionalSectionsThatItRestored) {
        // The last page number, the tick, and no watched file.
        "0500000000000000 0600000000000000 00000000"},
   });
-  SnapshotWriter sample(kFormat);
+  StateWriter sample(kFormat);
   for (const auto& [tag, hex] : kSections) {
     write_sample_section(sample, tag, hex);
   }
   ASSERT_OK(restore_session(encode_sample_session_state(std::move(sample))));
-  SnapshotWriter writer(kFormat);
+  StateWriter writer(kFormat);
   ASSERT_OK(session_->save_state(writer));
-  const Snapshot snapshot = writer.take_snapshot().value();
+  const SavedState snapshot = writer.take_state().value();
   for (const auto& [tag, hex] : kSections) {
     SCOPED_TRACE(tag);
     expect_section(snapshot.bytes, tag, hex);
@@ -225,13 +225,13 @@ TEST(HandoverFormatTest, EncodesAndDecodesProcessLineage) {
   constexpr std::string_view kLineage = "02000000 0a000000 00000000 14000000 0a000000";
   RecoveryRecord record;
   ProcessLineage lineage(record);
-  SnapshotReader reader(kBaseHandoverFormat, {parse_hex(kLineage)});
+  StateReader reader(kBaseHandoverFormat, {parse_hex(kLineage)});
   lineage.restore_state(reader);
   ASSERT_OK(reader.check_complete());
   EXPECT_THAT(lineage.list_ancestors(20), testing::ElementsAre(10));
-  SnapshotWriter writer(kBaseHandoverFormat);
+  StateWriter writer(kBaseHandoverFormat);
   lineage.save_state(writer);
-  expect_bytes(writer.take_snapshot()->bytes, kLineage);
+  expect_bytes(writer.take_state()->bytes, kLineage);
 }
 
 TEST_F(SessionStateTest, AnswersInheritedRequestsAfterFence) {
@@ -281,7 +281,7 @@ TEST(HandoverProtocolTest, ChoosesCommonFormat) {
 
 TEST(HandoverChannelTest, EncodesFrame) {
   auto [sender, receiver] = HandoverChannel::create_pair().value();
-  Snapshot content{parse_hex("abcd")};
+  SavedState content{parse_hex("abcd")};
   content.descriptors.push_back(open_null_device());
   ASSERT_OK(sender.send_message(HandoverMessageType::kNodeState, content, 0s));
   Bytes frame(23);
@@ -301,7 +301,7 @@ TEST(HandoverChannelTest, AllocatesOnlyForContentThatArrives) {
 
 TEST(HandoverChannelTest, PassesMoreThanOneSocketBufferAndDescriptorGroup) {
   auto channels = HandoverChannel::create_pair().value();
-  Snapshot content{Bytes(40 * kMiB, std::byte{7})};
+  SavedState content{Bytes(40 * kMiB, std::byte{7})};
   content.descriptors.resize(300);
   std::ranges::generate(content.descriptors, open_null_device);
   auto received =

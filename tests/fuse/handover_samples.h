@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "support/hex.h"
 
 namespace rollfs {
@@ -53,8 +53,7 @@ inline constexpr auto kSessionSections =
          "00000000"},
     });
 
-inline void write_sample_section(SnapshotWriter& writer, std::string_view tag,
-                                 std::string_view hex) {
+inline void write_sample_section(StateWriter& writer, std::string_view tag, std::string_view hex) {
   writer.write_section({tag, SectionKind::kMandatory}, [&] {
     for (const std::byte value : parse_hex(hex)) {
       writer.write(value);
@@ -62,12 +61,11 @@ inline void write_sample_section(SnapshotWriter& writer, std::string_view tag,
   });
 }
 
-inline Bytes encode_sample_session_state(
-    SnapshotWriter writer = SnapshotWriter(kFirstSectionedFormat)) {
+inline Bytes encode_sample_session_state(StateWriter writer = StateWriter(kFirstSectionedFormat)) {
   for (const auto& [tag, hex] : kSessionSections) {
     write_sample_section(writer, tag, hex);
   }
-  return writer.take_snapshot()->bytes;
+  return writer.take_state()->bytes;
 }
 
 }  // namespace rollfs

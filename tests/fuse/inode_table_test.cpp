@@ -50,9 +50,9 @@ TEST(InodeTableTest, NextDaemonGivesNoIndexToAnotherVersion) {
     InodeTable table;
     table.publish_state(*memory);
     const std::set<KernelInodeId> old_indexes = cycle_inodes(table, was_snapshot);
-    SnapshotWriter writer(/*format=*/2);
+    StateWriter writer(/*format=*/2);
     table.save_state(writer);
-    SnapshotReader reader(/*format=*/2, writer.take_snapshot().value());
+    StateReader reader(/*format=*/2, writer.take_state().value());
     std::array<InodeTable, 2> successors;
     successors[0].restore_state(reader);
     ASSERT_OK(reader.check_complete());

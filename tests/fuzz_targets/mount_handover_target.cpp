@@ -14,8 +14,8 @@ namespace {
 constexpr uint32_t kFormat = kHandoverFormats.back();
 
 template <typename T>
-Result<> decode_content(Snapshot content) {
-  SnapshotReader reader(kFormat, std::move(content));
+Result<> decode_content(SavedState content) {
+  StateReader reader(kFormat, std::move(content));
   reader.read<T>();
   return reader.check_complete();
 }
@@ -34,7 +34,7 @@ Result<> receive_frame(ByteSpan input) {
     case HandoverMessageType::kRefusal:
       return decode_content<std::string>(std::move(message.content));
     default:
-      SnapshotReader reader(kFormat, std::move(message.content));
+      StateReader reader(kFormat, std::move(message.content));
       reader.read<SupervisorHeader>();
       std::ignore = KernelMount::restore_state(reader);
       return {};
@@ -43,10 +43,10 @@ Result<> receive_frame(ByteSpan input) {
 
 template <typename... Values>
 Bytes encode_frame(HandoverMessageType type, const Values&... values) {
-  SnapshotWriter writer(kFormat);
+  StateWriter writer(kFormat);
   writer.write(values...);
   auto [sender, receiver] = HandoverChannel::create_pair().value();
-  CHECK(sender.send_message(type, writer.take_snapshot().value(), 0s));
+  CHECK(sender.send_message(type, writer.take_state().value(), 0s));
   Bytes frame(kKiB);
   frame.resize(::recv(receiver.get_descriptor(), frame.data(), frame.size(), MSG_DONTWAIT));
   return frame;
@@ -60,16 +60,16 @@ Result<Bytes> reencode_mount_state(ByteSpan state) {
   const auto session =
       FuseSession::create(*reactor, FuseChannel(device.first.get_descriptor()), *shared_state, {})
           .value();
-  Snapshot snapshot{concatenate_bytes(state)};
-  SnapshotReader reader(kFormat, std::move(snapshot));
+  SavedState snapshot{concatenate_bytes(state)};
+  StateReader reader(kFormat, std::move(snapshot));
   InodeTable table;
   table.restore_state(reader);
   TRY(reader.get_status());
   TRY(session->restore_state(std::move(table), reader));
   TRY(reader.check_complete());
-  SnapshotWriter writer(kFormat);
+  StateWriter writer(kFormat);
   TRY(session->save_state(writer));
-  return writer.take_snapshot()->bytes;
+  return writer.take_state()->bytes;
 }
 
 // The state of a successor must suit the next one.

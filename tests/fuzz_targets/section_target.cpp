@@ -1,5 +1,5 @@
 // The sections of a handover that a sample state lacks. Mutation would not find their tags.
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "node/handover_format.h"
 
@@ -10,9 +10,9 @@ constexpr size_t kMaxSeedSize = 64;
 
 // The section is critical, so the state is rejected unless a component reads it.
 Bytes prepend_section(ByteSpan state, const std::string& tag, ByteSpan content) {
-  SnapshotWriter writer(kBaseHandoverFormat);
-  writer.write(detail::SnapshotFragment{.tag = tag, .is_critical = true, .size = content.size()});
-  const Bytes fragment = writer.take_snapshot()->bytes;
+  StateWriter writer(kBaseHandoverFormat);
+  writer.write(detail::StateFragment{.tag = tag, .is_critical = true, .size = content.size()});
+  const Bytes fragment = writer.take_state()->bytes;
   const size_t list_size = ByteReader(state.last(sizeof(Le32))).read<Le32>();
   const ByteSpan values = state.first(state.size() - sizeof(Le32) - list_size);
   ByteReader list(state.subspan(values.size(), list_size));

@@ -212,7 +212,7 @@ TEST(NodeLossTest, RestartedNodeGetsNoShardsUntilTheRecoveryEnds) {
   cluster.kill_node(2);
   cluster.run_for(100ms);
   ASSERT_OK(cluster.join_node(2));
-  cluster.run_for(2300ms);  // Longer than its probation.
+  cluster.run_for(2300ms);  // Longer than its demotion backoff.
   ASSERT_FALSE(cluster.get_view(0).recoveries.empty());
   cluster.kill_node(2);
   cluster.run_for(5s);

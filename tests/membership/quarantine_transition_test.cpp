@@ -34,7 +34,7 @@ TEST_F(QuarantineTransitionTest, ManyCloseFragmentsAreJoinedInsteadOfReleased) {
   EXPECT_TRUE(are_withheld(ranges));
 }
 
-TEST_F(QuarantineTransitionTest, NoGapIsWithheldWhileTheViewHasRoom) {
+TEST_F(QuarantineTransitionTest, NoGapIsWithheldWhileTheViewHasCapacity) {
   const std::vector<DiskRange> ranges = make_ranges(1000, 64 * kKiB);
   withhold_ranges(view_, ranges);
   EXPECT_EQ(view_.quarantine.withheld_ranges.size(), ranges.size());

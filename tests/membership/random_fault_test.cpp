@@ -8,7 +8,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxNodeCount = 7;
-constexpr Duration kMaxProbation = 32s;  // As docs/design/membership.md states.
+constexpr Duration kMaxDemotionBackoff = 32s;  // As docs/design/membership.md states.
 
 void inject_fault(TestCluster& cluster, Random& random, size_t node_count) {
   const size_t index = random.generate_below(node_count);
@@ -89,10 +89,10 @@ void run_schedule(uint64_t seed) {
   while (cluster.get_node(coordinator_index).get_id() != cluster.get_view(0).coordinator) {
     ++coordinator_index;
   }
-  const auto probation = kMaxProbation / clock_rates.at(coordinator_index);
+  const auto demotion backoff = kMaxDemotionBackoff / clock_rates.at(coordinator_index);
   ASSERT_TRUE(cluster.wait_until(
       [&] { return std::ranges::none_of(cluster.get_view(0).members, &Member::is_suspect); },
-      std::chrono::duration_cast<Duration>(probation) + 1s));
+      std::chrono::duration_cast<Duration>(demotion backoff) + 1s));
   const uint64_t epoch = cluster.get_view(0).epoch;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_view().epoch, epoch);

@@ -276,7 +276,7 @@ TEST_F(MixedVersionTest, RefusesRelease120ButServesBesideOneThatWasAdmitted) {
 
   ASSERT_TRUE(apply_node_action(2, "stop"));
   upgrade_node(0, new_);
-  // The end of node 1's probation after its crash is a view of its own.
+  // The end of node 1's demotion backoff after its crash is a view of its own.
   const auto has_no_suspect = [&] {
     return std::ranges::none_of(get_status(0).at("members"), [](const nlohmann::json& member) {
       return member.at("is_suspect") == true;

@@ -159,7 +159,7 @@ TEST_P(HandoverTest, KeepsServingAfterAFailedSuccessor) {
   ASSERT_EQ(get_error_code(refused), EPROTONOSUPPORT);
   EXPECT_THAT(refused.error().to_string(), HasSubstr("9.0"));
   node_.get_options().supported_versions = {};
-  EXPECT_EQ(get_error_code(node_.upgrade([](Snapshot& /*state*/) { return false; })), ECANCELED);
+  EXPECT_EQ(get_error_code(node_.upgrade([](SavedState& /*state*/) { return false; })), ECANCELED);
 
   cluster_.advance_clock(60s);
   EXPECT_EQ(node_.get_mount().get_detach_count(), 0);
@@ -294,7 +294,7 @@ TEST_P(HandoverFormatTest, DISABLED_WritesTheGoldenBytes) {
   }
   start_waiting_on_peer(file);
   Bytes state;
-  ASSERT_OK(node_.upgrade([&](Snapshot& saved) {
+  ASSERT_OK(node_.upgrade([&](SavedState& saved) {
     state = saved.bytes;
     return true;
   }));

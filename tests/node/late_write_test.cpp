@@ -19,7 +19,7 @@ using WriteSelector = std::function<bool(uint64_t offset, ByteSpan data)>;
 constexpr std::string_view kMarker = "LATE";
 constexpr size_t kCoordinator = 0;
 constexpr size_t kWriter = 1;
-constexpr size_t kBystander = 2;
+constexpr size_t kUnaffectedNode = 2;
 
 bool is_marked_data(uint64_t /*offset*/, ByteSpan data) {
   return as_text(data).starts_with(kMarker);
@@ -39,7 +39,7 @@ class LateWriteCluster {
   }
 
   SimulatedNode& get_node(size_t index) { return cluster.get_node(index); }
-  Quarantine get_quarantine(size_t index = kBystander) {
+  Quarantine get_quarantine(size_t index = kUnaffectedNode) {
     return get_node(index).get_status().view->quarantine;
   }
 
@@ -163,9 +163,9 @@ class LateWriteCluster {
   void expect_intact_volume() {
     ASSERT_OK(cluster.stop_all_nodes());
     EXPECT_GT(disk.release_writes(), 0);
-    restart_node(kBystander);
+    restart_node(kUnaffectedNode);
     for (const auto& [path, content] : expected_contents) {
-      EXPECT_TRUE(get_node(kBystander).read_file(path) == content) << path;
+      EXPECT_TRUE(get_node(kUnaffectedNode).read_file(path) == content) << path;
     }
     EXPECT_OK(cluster.run_fsck());
   }
@@ -190,7 +190,7 @@ class LateWriteTest : public testing::TestWithParam<uint32_t>, public LateWriteC
 
 TEST_P(LateWriteTest, DataOfAFencedNodeHitsNoOtherFile) {
   lose_data_write(file);
-  write_filler_files({kCoordinator, kBystander});
+  write_filler_files({kCoordinator, kUnaffectedNode});
   expect_file_content("0");
 }
 
@@ -199,17 +199,17 @@ TEST_P(LateWriteTest, FirstDataOfAFencedNodeHitsNoOtherFile) {
   restart_node(kWriter);  // With an empty pool.
   lose_data_write(get_node(kWriter).open_file("/file").value());
   restart_node(kWriter);
-  write_filler_files({kCoordinator, kWriter, kBystander});
+  write_filler_files({kCoordinator, kWriter, kUnaffectedNode});
   expect_file_content("0");
 }
 
 TEST_P(LateWriteTest, BlocksStayWithheldThroughAShutdown) {
   lose_data_write(file);
   ASSERT_OK(cluster.run_fsck());
-  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+  for (const size_t index : {kCoordinator, kWriter, kUnaffectedNode}) {
     restart_node(index);
   }
-  write_filler_files({kCoordinator, kWriter, kBystander});
+  write_filler_files({kCoordinator, kWriter, kUnaffectedNode});
   expect_file_content("0");
 }
 
@@ -220,22 +220,22 @@ TEST_P(LateWriteTest, DataOfAFencedNodeHitsNoPreallocatedBlock) {
       writer.get_mount().change_range(id, {.size = kMiB, .allocates_space = true})));
   lose_data_write(id);
   const std::string& content = expected_contents["/preallocated"] = std::string(kMiB, 'p');
-  ASSERT_OK(get_node(kBystander).open_file("/preallocated"));
-  ASSERT_OK(get_node(kBystander).write_data(id, 0, content));
+  ASSERT_OK(get_node(kUnaffectedNode).open_file("/preallocated"));
+  ASSERT_OK(get_node(kUnaffectedNode).write_data(id, 0, content));
   expect_intact_volume();
 }
 
 TEST_P(LateWriteTest, HomeWriteOfAFencedNodeUndoesNoLaterChange) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
 TEST_P(LateWriteTest, HomeWriteFromBeforeAColdStartUndoesNoLaterChange) {
   lose_inode_write();
   cluster.kill_all_nodes();
-  restart_node(kBystander);
-  append_and_checkpoint(kBystander, "2");
+  restart_node(kUnaffectedNode);
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
@@ -243,23 +243,23 @@ TEST_P(LateWriteTest, HomeWriteFromBeforeARepairUndoesNoLaterChange) {
   lose_inode_write();
   cluster.kill_all_nodes();
   ASSERT_OK(run_repair());
-  restart_node(kBystander);
-  append_and_checkpoint(kBystander, "2");
+  restart_node(kUnaffectedNode);
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
 TEST_P(LateWriteTest, DataFromBeforeARepairHitsNoOtherFile) {
   hold_write(kWriter, PathFailure::kDiskLoss, is_marked_data);
   get_node(kCoordinator).kill();
-  get_node(kBystander).kill();
+  get_node(kUnaffectedNode).kill();
   ASSERT_OK(cluster.wait_until_stable());
   EXPECT_FALSE(get_node(kWriter).write_data(file, 0, make_marked_data()));
   kill_node_with_held_write();
   ASSERT_OK(run_repair());
-  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+  for (const size_t index : {kCoordinator, kWriter, kUnaffectedNode}) {
     restart_node(index);
   }
-  write_filler_files({kCoordinator, kWriter, kBystander});
+  write_filler_files({kCoordinator, kWriter, kUnaffectedNode});
   expect_file_content("0");
 }
 
@@ -271,8 +271,8 @@ TEST_P(LateWriteTest, RepeatedWriteOfARepairUndoesNoLaterChange) {
                                return select_inode()(offset, data) && ++write_count == 2;
                              }});
   ASSERT_OK(run_repair());
-  restart_node(kBystander);
-  append_and_checkpoint(kBystander, "2");
+  restart_node(kUnaffectedNode);
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
@@ -282,7 +282,7 @@ TEST_P(LateWriteTest, RepeatedHomeWritesUndoNoLaterChange) {
     append_and_checkpoint(kWriter, data);
     wait_for_held_write();
   }
-  append_and_checkpoint(kBystander, "3");
+  append_and_checkpoint(kUnaffectedNode, "3");
   EXPECT_EQ(get_node(kWriter).get_status().rejoin_count, 0);
   expect_file_content("0123");
 }
@@ -290,9 +290,9 @@ TEST_P(LateWriteTest, RepeatedHomeWritesUndoNoLaterChange) {
 TEST_P(LateWriteTest, RepeatedDataWriteHitsNoLaterOwnerOfItsBlocks) {
   hold_write(kWriter, PathFailure::kFailover, is_marked_data);
   ASSERT_OK(get_node(kWriter).write_file("/removed", make_marked_data()));
-  ASSERT_OK(get_node(kBystander).unlink_file("/removed"));
+  ASSERT_OK(get_node(kUnaffectedNode).unlink_file("/removed"));
   cluster.advance_clock(3s);
-  write_filler_files({kWriter, kBystander});
+  write_filler_files({kWriter, kUnaffectedNode});
   expect_intact_volume();
 }
 
@@ -304,7 +304,7 @@ TEST_P(LateWriteTest, NodeDiesBeforeItReportsARepeatedWrite) {
   cluster.advance_clock(2s);
   ASSERT_TRUE(get_quarantine().is_empty());
   kill_node_with_held_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
@@ -418,7 +418,7 @@ TEST_P(LateWriteTest, CopyOfADeposedCoordinatorUndoesNoLaterChange) {
   hold_write(kCoordinator, PathFailure::kDiskLoss, select_inode());
   kill_node_with_held_write();
   ASSERT_TRUE(std::ranges::any_of(get_quarantine().redirections, &Redirection::is_moving));
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
@@ -426,7 +426,7 @@ TEST_P(LateWriteTest, RepeatedCopyUndoesNoLaterChange) {
   lose_inode_write();
   hold_write(kCoordinator, PathFailure::kFailover, select_inode());
   wait_for_held_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
@@ -437,33 +437,33 @@ TEST_P(LateWriteTest, WriteOfAFencedReplayerUndoesNoLaterChange) {
     return select_inode()(offset, data) && ++write_count == 2;
   });
   kill_node_with_held_write();
-  ASSERT_EQ(get_node(kBystander).get_status().view->recoveries.size(), 1);
-  append_and_checkpoint(kBystander, "2");
+  ASSERT_EQ(get_node(kUnaffectedNode).get_status().view->recoveries.size(), 1);
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
 TEST_P(LateWriteTest, MoveWaitsForAMemberWithoutItsView) {
   hold_write(kWriter, PathFailure::kFailover, select_inode());
   ASSERT_OK(get_node(kWriter).append_data(file, "1"));
-  cluster.set_node_isolated(kBystander, true);
+  cluster.set_node_isolated(kUnaffectedNode, true);
   cluster.advance_clock(4s);
   EXPECT_TRUE(
       std::ranges::any_of(get_quarantine(kCoordinator).redirections, &Redirection::is_moving));
-  cluster.set_node_isolated(kBystander, false);
-  append_and_checkpoint(kBystander, "2");
+  cluster.set_node_isolated(kUnaffectedNode, false);
+  append_and_checkpoint(kUnaffectedNode, "2");
   expect_file_content("012");
 }
 
 TEST_P(LateWriteTest, LiveUpgradeKeepsTheRedirections) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   ASSERT_OK(get_node(kCoordinator).upgrade());
   append_and_checkpoint(kCoordinator, "3");
   expect_file_content("0123");
 }
 
 TEST_P(LateWriteTest, EveryNodeRepeatsItsWritesAfterAPauseOfTheDisk) {
-  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+  for (const size_t index : {kCoordinator, kWriter, kUnaffectedNode}) {
     const std::string path = fmt::format("/own{}", index);
     ASSERT_OK(get_node(index).write_file(path, "old"));
     hold_write(index, PathFailure::kFailover, [&](uint64_t offset, ByteSpan /*data*/) {
@@ -471,7 +471,7 @@ TEST_P(LateWriteTest, EveryNodeRepeatsItsWritesAfterAPauseOfTheDisk) {
     });
   }
   disk.pause_commands(60s);
-  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+  for (const size_t index : {kCoordinator, kWriter, kUnaffectedNode}) {
     const std::string path = fmt::format("/own{}", index);
     cluster.advance_clock(30s);
     ASSERT_OK(get_node(index).write_file(path, expected_contents[path] = "newer"));
@@ -487,7 +487,7 @@ class QuarantineTest : public testing::Test, public LateWriteCluster {};
 
 TEST_F(QuarantineTest, EndsAfterOneHourOfWorkingDisk) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   disk.pause_commands(10min);
   cluster.advance_clock(kQuarantineDuration + 9min);
   EXPECT_GT(disk.release_writes(), 0);
@@ -501,12 +501,13 @@ TEST_F(QuarantineTest, EndsAfterOneHourOfWorkingDisk) {
 // Expected failure: a known issue.
 TEST_F(QuarantineTest, WriteThatIsOverAnHourLateUndoesNoLaterChange) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   cluster.advance_clock(kQuarantineDuration + 1min);
   ASSERT_OK(cluster.stop_all_nodes());
   ASSERT_GT(disk.release_writes(), 0);
-  restart_node(kBystander);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(kBystander).read_file("/file") == "012"), "012");
+  restart_node(kUnaffectedNode);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_node(kUnaffectedNode).read_file("/file") == "012"),
+                          "012");
 }
 
 TEST_F(QuarantineTest, LateWritesToBothSuperblocksUndoNoLaterGrowth) {
@@ -566,21 +567,22 @@ TEST_P(InterruptedGrowthTest, LateGroupHeaderFreesNoUsedBlock) {
   EXPECT_FALSE(grow_volume(128 * kMiB));
   kill_node_with_held_write();
   ASSERT_OK(cluster.wait_until_stable());
-  ASSERT_OK(grow_volume(128 * kMiB, kBystander));
-  const uint64_t size = get_node(kBystander).get_space_usage().value().free_blocks * kBlockSize;
+  ASSERT_OK(grow_volume(128 * kMiB, kUnaffectedNode));
+  const uint64_t size =
+      get_node(kUnaffectedNode).get_space_usage().value().free_blocks * kBlockSize;
   expected_contents["/large"] = std::string(size - (8 * kMiB), 'l');
-  ASSERT_OK(get_node(kBystander).write_file("/large", expected_contents["/large"]));
+  ASSERT_OK(get_node(kUnaffectedNode).write_file("/large", expected_contents["/large"]));
   ASSERT_OK(cluster.stop_all_nodes());
   ASSERT_GT(disk.release_writes(), 0);
-  restart_node(kBystander);
-  ASSERT_OK(grow_volume(128 * kMiB, kBystander));
-  fill_volume(kBystander);
+  restart_node(kUnaffectedNode);
+  ASSERT_OK(grow_volume(128 * kMiB, kUnaffectedNode));
+  fill_volume(kUnaffectedNode);
   ASSERT_OK(cluster.stop_all_nodes());
-  restart_node(kBystander);
+  restart_node(kUnaffectedNode);
   for (const auto& [path, content] : expected_contents) {
-    EXPECT_TRUE(get_node(kBystander).read_file(path) == content) << path;
+    EXPECT_TRUE(get_node(kUnaffectedNode).read_file(path) == content) << path;
   }
-  ASSERT_OK(get_node(kBystander).unlink_file("/large"));
+  ASSERT_OK(get_node(kUnaffectedNode).unlink_file("/large"));
   cluster.advance_clock(10s);
   EXPECT_OK(cluster.run_fsck());
 }
@@ -590,23 +592,23 @@ TEST_F(QuarantineTest, LateWritesToBothViewsHideNoLaterView) {
     const uint64_t copy_offset = superblock.get_view_offset(copy_index);
     hold_write(kCoordinator, PathFailure::kFailover,
                [=](uint64_t offset, ByteSpan /*data*/) { return offset == copy_offset; });
-    ASSERT_OK(get_node(kBystander).stop());
-    restart_node(kBystander);
+    ASSERT_OK(get_node(kUnaffectedNode).stop());
+    restart_node(kUnaffectedNode);
     wait_for_held_write();
   }
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   ASSERT_OK(cluster.stop_all_nodes());
   ASSERT_GE(disk.release_writes(), 3);
-  ASSERT_EQ(get_error_code(get_node(kBystander).start()), kErrorCorrupt);
+  ASSERT_EQ(get_error_code(get_node(kUnaffectedNode).start()), kErrorCorrupt);
   ASSERT_OK(run_repair());
-  restart_node(kBystander);
-  EXPECT_EQ(get_node(kBystander).read_file("/file"), "012");
+  restart_node(kUnaffectedNode);
+  EXPECT_EQ(get_node(kUnaffectedNode).read_file("/file"), "012");
 }
 
 TEST_F(QuarantineTest, RepairFindsRedirectedSectorsWithAndWithoutAView) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   ASSERT_OK(cluster.stop_all_nodes());
   for (const size_t erased_size : {size_t{0}, 2 * kViewCopySize}) {
     disk.write_image(superblock.get_view_offset(0), Bytes(erased_size));
@@ -614,17 +616,17 @@ TEST_F(QuarantineTest, RepairFindsRedirectedSectorsWithAndWithoutAView) {
     ASSERT_OK(report);
     EXPECT_TRUE(report->before.is_clean()) << report->to_string();
   }
-  restart_node(kBystander);
-  EXPECT_EQ(get_node(kBystander).read_file("/file"), "012");
+  restart_node(kUnaffectedNode);
+  EXPECT_EQ(get_node(kUnaffectedNode).read_file("/file"), "012");
 }
 
 TEST_F(QuarantineTest, StartsAgainIfTheCopyHomeIsLost) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   disk.release_writes();
   hold_write(kCoordinator, PathFailure::kDiskLoss, select_inode());
   kill_node_with_held_write();
-  append_and_checkpoint(kBystander, "3");
+  append_and_checkpoint(kUnaffectedNode, "3");
   cluster.advance_clock(1min);
   expect_file_content("0123");
 }
@@ -642,22 +644,22 @@ class SmallVolumeTest : public testing::Test, public LateWriteCluster {
     return id;
   }
 
-  SimulatedNode& bystander = get_node(kBystander);
+  SimulatedNode& unaffected_node = get_node(kUnaffectedNode);
 };
 
 TEST_F(SmallVolumeTest, ReplayWithoutSpareSpaceWaitsAndEndsNoQuarantine) {
   lose_inode_write();
-  append_and_checkpoint(kBystander, "2");
+  append_and_checkpoint(kUnaffectedNode, "2");
   exhaust_spare_space();
   cluster.advance_clock(30min);
-  EXPECT_EQ(bystander.get_status().view->recoveries.size(), 1);
-  EXPECT_TRUE(bystander.get_daemon().has_damaged_log());
+  EXPECT_EQ(unaffected_node.get_status().view->recoveries.size(), 1);
+  EXPECT_TRUE(unaffected_node.get_daemon().has_damaged_log());
   EXPECT_GT(disk.release_writes(), 0);
   cluster.advance_clock(31min);
   EXPECT_FALSE(get_quarantine().is_exhausted);
   ASSERT_OK(cluster.run_fsck());
-  restart_node(kBystander);
-  EXPECT_EQ(bystander.read_file("/file"), "012");
+  restart_node(kUnaffectedNode);
+  EXPECT_EQ(unaffected_node.read_file("/file"), "012");
 }
 
 TEST_F(SmallVolumeTest, RepeatedKillsDelayTheFailedNodeInsteadOfTheMembers) {
@@ -673,7 +675,7 @@ TEST_F(SmallVolumeTest, RepeatedKillsDelayTheFailedNodeInsteadOfTheMembers) {
   EXPECT_THAT(admission.error().message, testing::HasSubstr("end-quarantine"));
   ASSERT_OK(get_node(kCoordinator).write_file("/file", "new"));
   get_node(kCoordinator).kill();
-  EXPECT_EQ(bystander.read_file("/file"), "new");
+  EXPECT_EQ(unaffected_node.read_file("/file"), "new");
   cluster.advance_clock(2 * kQuarantineDuration);
   EXPECT_OK(writer.start());
   EXPECT_OK(cluster.run_fsck());
@@ -682,7 +684,7 @@ TEST_F(SmallVolumeTest, RepeatedKillsDelayTheFailedNodeInsteadOfTheMembers) {
 TEST_F(SmallVolumeTest, OperatorEndsTheWaitForSpareSpace) {
   get_node(kWriter).kill();
   exhaust_spare_space();
-  ASSERT_OK(end_quarantine(bystander));
+  ASSERT_OK(end_quarantine(unaffected_node));
   ASSERT_OK(cluster.wait_until_stable());
   EXPECT_TRUE(get_quarantine().redirections.empty());
   EXPECT_OK(cluster.run_fsck());
@@ -692,23 +694,23 @@ TEST_F(SmallVolumeTest, ColdStartWithoutSpareSpaceNeedsTheOperator) {
   get_node(kWriter).kill();
   exhaust_spare_space();
   cluster.kill_all_nodes();
-  EXPECT_EQ(get_error_code(bystander.start()), ENOSPC);
-  bystander.get_options().mount.ends_quarantine = true;
-  ASSERT_OK(bystander.start());
-  EXPECT_EQ(bystander.read_file("/file"), "0");
+  EXPECT_EQ(get_error_code(unaffected_node.start()), ENOSPC);
+  unaffected_node.get_options().mount.ends_quarantine = true;
+  ASSERT_OK(unaffected_node.start());
+  EXPECT_EQ(unaffected_node.read_file("/file"), "0");
   EXPECT_OK(cluster.run_fsck());
 }
 
 TEST_F(SmallVolumeTest, FullVolumeUsesWithheldBlocksOnlyAfterTheQuarantine) {
-  const uint64_t free_count = bystander.get_space_usage().value().free_blocks;
+  const uint64_t free_count = unaffected_node.get_space_usage().value().free_blocks;
   lose_data_write(file);
-  EXPECT_EQ(bystander.get_space_usage().value().free_blocks, free_count);
-  fill_volume(kBystander);
-  EXPECT_LT(bystander.get_space_usage().value().free_blocks, 2 * kMiB / kBlockSize);
+  EXPECT_EQ(unaffected_node.get_space_usage().value().free_blocks, free_count);
+  fill_volume(kUnaffectedNode);
+  EXPECT_LT(unaffected_node.get_space_usage().value().free_blocks, 2 * kMiB / kBlockSize);
   EXPECT_GT(disk.release_writes(), 0);
   EXPECT_TRUE(get_node(kCoordinator).read_file("/full") == expected_contents["/full"]);
   cluster.advance_clock(kQuarantineDuration);
-  EXPECT_OK(bystander.write_file("/rest", std::string(256 * kKiB, 'r')));
+  EXPECT_OK(unaffected_node.write_file("/rest", std::string(256 * kKiB, 'r')));
   EXPECT_OK(cluster.run_fsck());
 }
 
@@ -717,30 +719,30 @@ TEST_F(SmallVolumeTest, FailureWithholdsNoBlocksThatWereJustFreed) {
   ASSERT_OK(writer.write_file("/large", std::string(16 * kMiB, 'l')));
   const InodeId id = writer.open_file("/large").value();
   ASSERT_OK(writer.unlink_file("/large"));
-  fill_volume(kBystander);
+  fill_volume(kUnaffectedNode);
   writer.close_file(id);
   cluster.advance_clock(100ms);
   ASSERT_OK(writer.unlink_file("/file"));  // Commits the removal of the orphan too.
   writer.kill();
   cluster.advance_clock(60s);
-  EXPECT_OK(bystander.write_file("/new", std::string(14 * kMiB, 'n')));
+  EXPECT_OK(unaffected_node.write_file("/new", std::string(14 * kMiB, 'n')));
   EXPECT_OK(cluster.run_fsck());
 }
 
 TEST_F(SmallVolumeTest, WriteInPlaceOfAFencedNodeUndoesNoLaterOne) {
   const InodeId id = preallocate_file("/preallocated");
-  fill_volume(kBystander);
+  fill_volume(kUnaffectedNode);
   lose_data_write(id);
   const std::string& content = expected_contents["/preallocated"] = std::string(128 * kKiB, 'p');
-  ASSERT_OK(bystander.open_file("/preallocated"));
-  ASSERT_OK(bystander.write_data(id, 0, content));
+  ASSERT_OK(unaffected_node.open_file("/preallocated"));
+  ASSERT_OK(unaffected_node.write_data(id, 0, content));
   expect_intact_volume();
 }
 
 TEST_F(SmallVolumeTest, OverwriteOnAFullVolumeLeavesTheBlocksOfARepeatedWrite) {
   hold_write(kWriter, PathFailure::kFailover, is_marked_data);
   ASSERT_OK(get_node(kWriter).write_data(file, 0, make_marked_data()));
-  fill_volume(kBystander);
+  fill_volume(kUnaffectedNode);
   const std::string content(make_marked_data().size(), 'o');
   ASSERT_OK(get_node(kWriter).write_data(file, 0, content));
   expect_file_content(content);
@@ -749,16 +751,16 @@ TEST_F(SmallVolumeTest, OverwriteOnAFullVolumeLeavesTheBlocksOfARepeatedWrite) {
 TEST_F(SmallVolumeTest, FullVolumeAllowsARemovalAfterAllNodesFailWithBorrowedBlocks) {
   const std::string content(kMiB, 'o');
   ASSERT_OK(get_node(kWriter).write_data(file, 0, content));
-  fill_volume(kBystander);
-  for (const size_t index : {kCoordinator, kWriter, kBystander}) {
+  fill_volume(kUnaffectedNode);
+  for (const size_t index : {kCoordinator, kWriter, kUnaffectedNode}) {
     ASSERT_OK(get_node(index).open_file("/file"));
     ASSERT_OK(get_node(index).write_data(file, 0, content.substr(0, kMiB >> index)));
   }
   cluster.kill_all_nodes();
-  restart_node(kBystander);
-  ASSERT_OK(bystander.unlink_file("/full"));
+  restart_node(kUnaffectedNode);
+  ASSERT_OK(unaffected_node.unlink_file("/full"));
   cluster.advance_clock(60s);
-  EXPECT_OK(bystander.write_file("/new", std::string(8 * kMiB, 'n')));
+  EXPECT_OK(unaffected_node.write_file("/new", std::string(8 * kMiB, 'n')));
   EXPECT_OK(cluster.run_fsck());
 }
 
@@ -820,9 +822,9 @@ TEST_P(QuarantineColdStartTest, MoveWaitsForTheWritesOfOtherReplays) {
 TEST(QuarantineFormatTest, Format1WithholdsBlocksUntilARollback) {
   LateWriteCluster old({.format = 1});
   old.lose_data_write(old.file);
-  old.write_filler_files({kCoordinator, kBystander});
+  old.write_filler_files({kCoordinator, kUnaffectedNode});
   EXPECT_TRUE(old.get_quarantine().redirections.empty());
-  ASSERT_OK(old.get_node(kBystander).change_version(kProtocol12));
+  ASSERT_OK(old.get_node(kUnaffectedNode).change_version(kProtocol12));
   EXPECT_EQ(old.get_quarantine(), Quarantine{});
   old.expect_file_content("0");
 }

@@ -95,7 +95,7 @@ Task<> LoadedNode::run_node() {
 // One successor in four fails after the state is saved.
 Task<> LoadedNode::run_upgrades() {
   Random& random = node_.get_process().get_environment().random;
-  const auto filter = [&random](Snapshot& /*state*/) { return random.generate_below(4) != 0; };
+  const auto filter = [&random](SavedState& /*state*/) { return random.generate_below(4) != 0; };
   for (uint64_t burst_count = 0; !should_idle_;) {
     co_await sleep_for(node_.get_loop(),
                        Duration(random.generate_below(kBusyUpgradeInterval.count())));

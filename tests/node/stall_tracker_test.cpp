@@ -21,18 +21,18 @@ Duration measure_local_stall(const WaitSnapshot& waits, StallTracker::Activity a
   return tracker.report_stall().value_or(StallReport{}).local_stall;
 }
 
-TEST(StallTrackerTest, BusyEventLoopExcusesAnObligationFor22Seconds) {
+TEST(StallTrackerTest, BusyEventLoopExemptsAnObligationFor22Seconds) {
   EXPECT_EQ(measure_local_stall({{kLockRequest}}, kComputing, 21s, 3s), 0s);
   EXPECT_EQ(measure_local_stall({{kLockRequest}}, kComputing, 24s, 3s), 24s);
 }
 
-TEST(StallTrackerTest, BusyDiskExcusesALockRequestButNoSizeUpdate) {
+TEST(StallTrackerTest, BusyDiskExemptsALockRequestButNoSizeUpdate) {
   EXPECT_EQ(measure_local_stall({{kLockRequest}}, kBusy, 100s), 0s);
   EXPECT_EQ(measure_local_stall({{kSizeUpdate}}, kBusy, 21s), 0s);
   EXPECT_EQ(measure_local_stall({{kSizeUpdate}}, kBusy, 22s), 22s);
 }
 
-TEST(StallTrackerTest, WaitForAnotherNodeExcusesABusyNode) {
+TEST(StallTrackerTest, WaitForAnotherNodeExemptsABusyNode) {
   EXPECT_LE(measure_local_stall({{kSizeUpdate}, {kLockRequest}}, kComputing, 100s), 1s);
 }
 

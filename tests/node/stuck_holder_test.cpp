@@ -17,7 +17,7 @@ constexpr size_t kCoordinator = 0;
 constexpr size_t kWaiter = 1;
 constexpr size_t kIntermediate = 2;
 constexpr size_t kRoot = 3;
-constexpr size_t kBystander = 4;
+constexpr size_t kUnaffectedNode = 4;
 constexpr Duration kMaxStall = 20s;
 constexpr Duration kForever = 24h;
 
@@ -126,7 +126,7 @@ class StuckHolderTest : public testing::Test, private LockHooks {
   // kRoot always has a wait of over 1 s afterward.
   void start_contention() {
     for (const LockName name : {kFirstLock, kSecondLock}) {
-      for (const size_t index : {kRoot, kIntermediate, kBystander, kCoordinator}) {
+      for (const size_t index : {kRoot, kIntermediate, kUnaffectedNode, kCoordinator}) {
         start_task(index, contend_for_lock(index, name));
       }
       cluster_.advance_clock(4s);
@@ -185,7 +185,7 @@ TEST_F(OldProtocolStuckHolderTest, StuckCoordinatorRejoins) {
 
 TEST_F(OldProtocolStuckHolderTest, GeneralStallEndsOnlyTwoMembershipsPerMinute) {
   list_rejoined_nodes();
-  for (const size_t index : {kIntermediate, kRoot, kBystander, kCoordinator}) {
+  for (const size_t index : {kIntermediate, kRoot, kUnaffectedNode, kCoordinator}) {
     const LockName name = make_lock_name(LockType::kRename, 9100 + index);
     hold_lock(index, name);
     request_lock(name);
@@ -207,7 +207,7 @@ TEST_F(StuckHolderTest, EvictsOnlyTheRootOfAChain) {
 TEST_F(StuckHolderTest, EvictsTwoStuckHoldersWithinTheBoundOfAStall) {
   hold_lock(kIntermediate, kFirstLock);
   hold_lock(kRoot, kSecondLock);
-  start_task(kBystander, run_under_lock(kBystander, kSecondLock));
+  start_task(kUnaffectedNode, run_under_lock(kUnaffectedNode, kSecondLock));
   start_task(kWaiter, run_under_lock(kWaiter, kFirstLock,
                                      run_under_lock(kWaiter, kSecondLock, record_grant())));
   EXPECT_TRUE(wait_for_grant(24s));
@@ -330,7 +330,7 @@ TEST_F(StuckHolderTest, EvictsAStuckHolderOfPages) {
 }
 
 TEST_F(StuckHolderTest, LongQueueEvictsNobody) {
-  for (const size_t index : {kRoot, kIntermediate, kBystander, kRoot, kCoordinator}) {
+  for (const size_t index : {kRoot, kIntermediate, kUnaffectedNode, kRoot, kCoordinator}) {
     hold_lock(index, kFirstLock, 12s);
   }
   request_lock(kFirstLock);

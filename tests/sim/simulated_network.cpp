@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/probe.h"
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/sync.h"
 #include "sim/seeded_random.h"
 
@@ -190,7 +190,7 @@ class SimulatedListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return address_; }
-  void save_state(SnapshotWriter& writer) const override { writer.write(address_.port); }
+  void save_state(StateWriter& writer) const override { writer.write(address_.port); }
 
  private:
   Registry& registry_;
@@ -217,7 +217,7 @@ class Host final : public Network {
   }
 
   // The saved listener must have been destroyed in the same step.
-  Result<std::unique_ptr<Listener>> restore_listener(SnapshotReader& reader) override {
+  Result<std::unique_ptr<Listener>> restore_listener(StateReader& reader) override {
     return listen({name_, reader.read<uint16_t>()});
   }
 

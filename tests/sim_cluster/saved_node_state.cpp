@@ -20,7 +20,7 @@ Bytes read_golden_node_state(uint32_t format) {
 }
 
 Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes state) {
-  SnapshotReader reader(format, {std::move(state)});
+  StateReader reader(format, {std::move(state)});
   const auto encoded_superblock = reader.read<Bytes>();
   const auto counters = reader.read<std::array<uint64_t, 2>>();
   const auto peer_filter = reader.read<TrafficFilter>();
@@ -38,10 +38,10 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
                            .superblock = superblock});
   TRY(incarnation.restore_state(reader, /*connections=*/{}));
   TRY(reader.check_complete());
-  SnapshotWriter writer(format);
+  StateWriter writer(format);
   writer.write(encoded_superblock, counters, peer_filter);
   TRY(incarnation.save_state(writer));
-  return TRY(writer.take_snapshot()).bytes;
+  return TRY(writer.take_state()).bytes;
 }
 
 }  // namespace rollfs

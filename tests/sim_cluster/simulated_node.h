@@ -16,7 +16,7 @@ namespace rollfs {
 enum class HandoverStep : uint8_t { kNone, kCheck, kPrepare, kDrain, kSuspend, kContinue };
 
 // Receives the saved state, and may change it. After false, the predecessor resumes.
-using HandoverFilter = std::function<bool(Snapshot&)>;
+using HandoverFilter = std::function<bool(SavedState&)>;
 
 // Every method that returns a Result runs the simulator until the call has finished, and fails with
 // ETIMEDOUT after 120 simulated seconds. Paths are absolute, and symbolic links are not followed.

@@ -22,7 +22,7 @@ Task<Result<>> SimulatedNode::run_upgrade(HandoverFilter filter) {
   });
   handover_step_ = HandoverStep::kCheck;
   auto successor = Node::create(process_.get_environment(), options_, *mount_);
-  Snapshot description = CO_TRY(co_await node_->describe_handover());
+  SavedState description = CO_TRY(co_await node_->describe_handover());
   CO_TRY(co_await run_with_timeout(get_loop(), kPreparationTimeout,
                                    successor->check_handover(std::move(description))));
   handover_step_ = HandoverStep::kPrepare;
@@ -32,9 +32,9 @@ Task<Result<>> SimulatedNode::run_upgrade(HandoverFilter filter) {
   handover_step_ = HandoverStep::kSuspend;
   CO_TRY(co_await run_with_timeout(get_loop(), kPauseTimeout, node_->suspend()));
 
-  SnapshotWriter writer(format);
+  StateWriter writer(format);
   const Result<> saved = node_->save_state(writer);
-  Snapshot state = writer.take_snapshot().value();
+  SavedState state = writer.take_state().value();
   if (!saved || (filter && !filter(state))) {
     node_->resume();
     CO_TRY(saved);
@@ -43,7 +43,7 @@ Task<Result<>> SimulatedNode::run_upgrade(HandoverFilter filter) {
   // A simulated listener cannot be shared, so the predecessor ends before the state is restored.
   mount_->replace_daemon([&] { replace_daemon(std::move(successor)); });
   mount_->set_backend(*node_);
-  SnapshotReader reader(format, std::move(state));
+  StateReader reader(format, std::move(state));
   Result<> restored = node_->restore_state(reader);
   if (restored) {
     restored = reader.check_complete();

@@ -66,7 +66,7 @@ Task<Result<>> claim_recorded_references(Environment environment, const SharedSt
       co_return Failure(memory.error());
     }
   }
-  SnapshotReader reader(kFirstSectionedFormat, {.bytes = (*memory)->load_description()});
+  StateReader reader(kFirstSectionedFormat, {.bytes = (*memory)->load_description()});
   const auto configuration = reader.read<DaemonConfiguration>();
   const auto volume_id = reader.read<VolumeId>();
   CO_TRY(reader.get_status());

@@ -35,7 +35,7 @@ constexpr Duration kFinalInvalidationTimeout = 1s;
 constexpr Duration kMinLeaseForReplacement = 1500ms;
 // For tests: if it is set, a restart proceeds as on a kernel before 6.9.
 constexpr const char* kNoResendVariable = "ROLLFS_TEST_WITHOUT_RESEND";
-constexpr SnapshotSection kForkSocketSection{"supervisor.fork_socket"};
+constexpr StateSection kForkSocketSection{"supervisor.fork_socket"};
 
 // Protects this process and the daemon from render jobs that exhaust the CPU or the memory. Each
 // step needs a privilege, and is skipped without it.
@@ -257,7 +257,7 @@ class Supervisor {
       return make_error(error.value(), "cannot resolve {}: {}", executable, error.message());
     }
     const uint32_t format = TRY(choose_handover_format(std::array{state_.handover_format.load()}));
-    SnapshotWriter writer(format);
+    StateWriter writer(format);
     writer.write(SupervisorHeader{format, daemon_.handover_count, is_logging_to_syslog()});
     writer.write_descriptor(state_descriptor_);
     mount_.save_state(writer);
@@ -266,7 +266,7 @@ class Supervisor {
                            [&] { writer.write_descriptor(fork_socket_.get()); });
     }
     auto [sender, receiver] = TRY(HandoverChannel::create_pair());
-    const Snapshot snapshot = TRY(writer.take_snapshot());
+    const SavedState snapshot = TRY(writer.take_state());
     TRY(sender.send_message(HandoverMessageType::kSupervisorState, snapshot, 0s));
     HandoverCommandLine command(path, kSupervisorRole, receiver.get_descriptor(),
                                 mount_.get_mountpoint());
@@ -415,10 +415,10 @@ Result<> resume_supervisor(FileDescriptor socket, const SupervisorCallbacks& cal
   const sigset_t signals = block_process_signals();
   raise_size_limits();
   HandoverChannel channel(std::move(socket));
-  Snapshot content = TRY(receive_content(channel, HandoverMessageType::kSupervisorState, 0s));
+  SavedState content = TRY(receive_content(channel, HandoverMessageType::kSupervisorState, 0s));
   channel = HandoverChannel({});
   const uint32_t format = TRY(read_leading_format(content));
-  SnapshotReader reader(format, std::move(content));
+  StateReader reader(format, std::move(content));
   const auto header = reader.read<SupervisorHeader>();
   if (header.is_logging_to_syslog) {
     send_log_to_syslog();

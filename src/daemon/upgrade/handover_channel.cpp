@@ -66,7 +66,7 @@ Result<std::pair<HandoverChannel, HandoverChannel>> HandoverChannel::create_pair
                    HandoverChannel(FileDescriptor(sockets[1])));
 }
 
-Result<> HandoverChannel::send_message(HandoverMessageType type, const Snapshot& content,
+Result<> HandoverChannel::send_message(HandoverMessageType type, const SavedState& content,
                                        Duration timeout) {
   const TimePoint deadline = SystemClock().get_time() + timeout;
   const FrameHeader header{kFrameMagic, static_cast<uint32_t>(type),
@@ -83,7 +83,7 @@ Result<> HandoverChannel::send_message(HandoverMessageType type, const Snapshot&
 
 Result<HandoverMessage> HandoverChannel::receive_message(Duration timeout) {
   const TimePoint deadline = SystemClock().get_time() + timeout;
-  Snapshot content;
+  SavedState content;
   FrameHeader header{};
   TRY(receive_bytes(std::as_writable_bytes(std::span(&header, 1)), content.descriptors, deadline));
   if (header.magic != kFrameMagic || header.content_size > kMaxContentSize) {

@@ -1,7 +1,7 @@
 // The socket on which the processes of a live upgrade exchange messages and descriptors.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/reactor.h"
 
 namespace rollfs {
@@ -21,7 +21,7 @@ enum class HandoverMessageType : uint32_t {
 
 struct HandoverMessage {
   HandoverMessageType type{};
-  Snapshot content;
+  SavedState content;
 };
 
 // The framing is the same in every handover format. The calls block the thread, because the event
@@ -32,7 +32,7 @@ class HandoverChannel {
   static Result<std::pair<HandoverChannel, HandoverChannel>> create_pair();
   explicit HandoverChannel(FileDescriptor socket) : socket_(std::move(socket)) {}
 
-  Result<> send_message(HandoverMessageType type, const Snapshot& content, Duration timeout);
+  Result<> send_message(HandoverMessageType type, const SavedState& content, Duration timeout);
   // Fails with EBADMSG if the bytes are not a message.
   Result<HandoverMessage> receive_message(Duration timeout);
   // Returns when a message has begun to arrive or the channel is closed. The event loop runs.

@@ -33,21 +33,21 @@ Result<uint32_t> choose_handover_format(std::span<const uint32_t> offered_format
   return *highest;
 }
 
-Result<uint32_t> read_leading_format(const Snapshot& content) {
+Result<uint32_t> read_leading_format(const SavedState& content) {
   return choose_handover_format(std::array{ByteReader(content.bytes).read<Le32>().value()});
 }
 
-Snapshot encode_refusal(const Error& error) {
-  SnapshotWriter writer(kBaseHandoverFormat);
+SavedState encode_refusal(const Error& error) {
+  StateWriter writer(kBaseHandoverFormat);
   writer.write(error.to_string());
-  return writer.take_snapshot().value();
+  return writer.take_state().value();
 }
 
-Result<Snapshot> receive_content(HandoverChannel& channel, HandoverMessageType type,
-                                 Duration timeout) {
+Result<SavedState> receive_content(HandoverChannel& channel, HandoverMessageType type,
+                                   Duration timeout) {
   HandoverMessage message = TRY(channel.receive_message(timeout));
   if (message.type == HandoverMessageType::kRefusal) {
-    SnapshotReader reader(kBaseHandoverFormat, std::move(message.content));
+    StateReader reader(kBaseHandoverFormat, std::move(message.content));
     return make_error(ECONNREFUSED, "{}", reader.read<std::string>());
   }
   if (message.type != type) {

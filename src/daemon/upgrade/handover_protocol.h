@@ -28,7 +28,7 @@ struct HandoverHello {
   std::string software_version;
   std::vector<uint32_t> formats;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&HandoverHello::process_id, &HandoverHello::software_version,
                       &HandoverHello::formats);
   }
@@ -40,7 +40,7 @@ struct DaemonConfiguration {
   std::string mount_options;  // Comma-separated, with the defaults.
   std::string node_name;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&DaemonConfiguration::disk_location, &DaemonConfiguration::mount_options,
                       &DaemonConfiguration::node_name);
   }
@@ -59,7 +59,7 @@ struct MountDescription {
   uint64_t inode_count = 0;
   uint64_t lock_count = 0;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&MountDescription::format, &MountDescription::software_version,
                       &MountDescription::mountpoint, &MountDescription::configuration,
                       &MountDescription::protocol, &MountDescription::supervisor_id,
@@ -74,7 +74,7 @@ struct HandoverPause {
   TimePoint start_time;
   uint32_t attempt_count = 0;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&HandoverPause::start_time, &HandoverPause::attempt_count);
   }
 };
@@ -85,7 +85,7 @@ struct SupervisorHeader {
   uint32_t handover_count = 0;  // That of the daemon whose binary is executed.
   bool is_logging_to_syslog = false;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&SupervisorHeader::format, &SupervisorHeader::handover_count,
                       &SupervisorHeader::is_logging_to_syslog);
   }
@@ -94,12 +94,12 @@ struct SupervisorHeader {
 // Returns the highest of `offered_formats` that this binary supports. The error names both lists.
 Result<uint32_t> choose_handover_format(std::span<const uint32_t> offered_formats);
 // Returns the format with which `content` begins, if this binary supports it.
-Result<uint32_t> read_leading_format(const Snapshot& content);
+Result<uint32_t> read_leading_format(const SavedState& content);
 
-Snapshot encode_refusal(const Error& error);
+SavedState encode_refusal(const Error& error);
 // Returns the content of the next message, which must have `type`. A kRefusal fails with
 // ECONNREFUSED and the cause that it carries.
-Result<Snapshot> receive_content(HandoverChannel& channel, HandoverMessageType type,
-                                 Duration timeout);
+Result<SavedState> receive_content(HandoverChannel& channel, HandoverMessageType type,
+                                   Duration timeout);
 
 }  // namespace rollfs

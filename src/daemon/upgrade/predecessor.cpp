@@ -98,8 +98,8 @@ class Predecessor {
 
  private:
   struct StateWriters {
-    SnapshotWriter mount;
-    SnapshotWriter node;
+    StateWriter mount;
+    StateWriter node;
   };
 
   Task<Result<>> restrict_caching() {
@@ -118,8 +118,8 @@ class Predecessor {
 
   // Takes their page faults before the pause, and on another thread.
   Task<> create_writers() {
-    writers_ = std::make_shared<StateWriters>(
-        StateWriters{SnapshotWriter(format_), SnapshotWriter(format_)});
+    writers_ =
+        std::make_shared<StateWriters>(StateWriters{StateWriter(format_), StateWriter(format_)});
     const std::shared_ptr<WorkerThreads::Job> job = daemon_.get_workers().start_job(
         [writers = writers_, inode_count = count_inodes(), lock_count = count_locks()] {
           writers->mount.reserve(inode_count * kEncodedSizePerInode);
@@ -129,8 +129,8 @@ class Predecessor {
   }
 
   Task<Result<>> negotiate_format() {
-    Snapshot content = CO_TRY(co_await await_content(HandoverMessageType::kHello));
-    SnapshotReader reader(kBaseHandoverFormat, std::move(content));
+    SavedState content = CO_TRY(co_await await_content(HandoverMessageType::kHello));
+    StateReader reader(kBaseHandoverFormat, std::move(content));
     const auto hello = reader.read<HandoverHello>();
     CO_TRY(reader.get_status());
     if (hello.process_id != successor_->get_process_id()) {
@@ -150,12 +150,12 @@ class Predecessor {
   }
 
   Task<Result<>> run_preflight() {
-    const Snapshot node = CO_TRY(co_await daemon_.get_node().describe_handover());
+    const SavedState node = CO_TRY(co_await daemon_.get_node().describe_handover());
     const std::optional<KernelProtocol> protocol = daemon_.get_session().get_protocol();
     if (!protocol) {
       co_return make_error(EBUSY, "the mount is not initialized yet");
     }
-    SnapshotWriter writer(format_);
+    StateWriter writer(format_);
     writer.write(MountDescription{.format = format_,
                                   .software_version = ROLLFS_VERSION,
                                   .mountpoint = context_.mountpoint,
@@ -210,11 +210,11 @@ class Predecessor {
 
   // Returns only with an error.
   Result<> transfer_state() {
-    SnapshotWriter& mount_writer = writers_->mount;
+    StateWriter& mount_writer = writers_->mount;
     std::future<Result<>> mount_result =
         std::async(std::launch::async | std::launch::deferred,
                    [&] { return daemon_.get_session().save_state(mount_writer); });
-    SnapshotWriter& node_writer = writers_->node;
+    StateWriter& node_writer = writers_->node;
     TRY(daemon_.get_node().save_state(node_writer));
     TRY(send_content(HandoverMessageType::kNodeState, node_writer));
     TRY(mount_result.get());
@@ -275,18 +275,18 @@ class Predecessor {
   }
 
   // The daemon serves meanwhile.
-  Task<Result<Snapshot>> await_content(HandoverMessageType type) {
+  Task<Result<SavedState>> await_content(HandoverMessageType type) {
     CO_TRY(co_await run_with_timeout(loop_, kPreflightTimeout,
                                      get_channel().wait_until_readable(daemon_.get_reactor())));
     co_return receive_content(get_channel(), type, kTransferTimeout);
   }
 
-  Result<> send_content(HandoverMessageType type, SnapshotWriter& writer) {
-    const Snapshot content = TRY(writer.take_snapshot());
+  Result<> send_content(HandoverMessageType type, StateWriter& writer) {
+    const SavedState content = TRY(writer.take_state());
     return send_content(type, content);
   }
 
-  Result<> send_content(HandoverMessageType type, const Snapshot& content) {
+  Result<> send_content(HandoverMessageType type, const SavedState& content) {
     log_debug("handover: sending message {} of {} bytes", static_cast<uint32_t>(type),
               content.bytes.size());
     transfer_timeout_ += kTransferTimeoutPerMiB * (content.bytes.size() / kMiB);

@@ -1,7 +1,7 @@
 // The daemon's side of `rollfs upgrade cluster`.
 #pragma once
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "daemon/inspection_service.h"
 #include "daemon/upgrade/installed_binary.h"
 #include "runtime/worker_threads.h"
@@ -17,8 +17,8 @@ class RemoteUpgrade {
                 const std::unique_ptr<ControlServer>& control_server, ControlHandler upgrade_node);
 
   // These pass the start path to the next daemon after a crash, which is a fork of the supervisor.
-  void save_state(SnapshotWriter& writer) const { writer.write(start_path_); }
-  void restore_state(SnapshotReader& reader) { reader.read_into(start_path_); }
+  void save_state(StateWriter& writer) const { writer.write(start_path_); }
+  void restore_state(StateReader& reader) { reader.read_into(start_path_); }
 
  private:
   using Json = nlohmann::json;

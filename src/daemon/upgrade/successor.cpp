@@ -80,10 +80,10 @@ class Successor {
     if (::setpgid(0, ::getpgid(::getppid())) != 0) {
       return make_system_error("cannot join the process group of the daemon");
     }
-    SnapshotWriter hello(kBaseHandoverFormat);
+    StateWriter hello(kBaseHandoverFormat);
     hello.write(HandoverHello{
         ::getpid(), ROLLFS_VERSION, {kHandoverFormats.begin(), kHandoverFormats.end()}});
-    TRY(send_message(HandoverMessageType::kHello, hello.take_snapshot().value()));
+    TRY(send_message(HandoverMessageType::kHello, hello.take_state().value()));
     TRY(create_daemon());
     TRY(check_node());
     prefault_memory();
@@ -93,7 +93,7 @@ class Successor {
     TRY(restore_state());
     daemon_->publish_spare_copy();
     TRY(send_message(HandoverMessageType::kAcceptance));
-    if (const Result<Snapshot> commit = receive_message(HandoverMessageType::kCommit);
+    if (const Result<SavedState> commit = receive_message(HandoverMessageType::kCommit);
         !commit && shared_state_->daemon.load().process_id != ::getpid()) {
       return Failure(commit.error());
     }
@@ -104,9 +104,9 @@ class Successor {
   }
 
   Result<> create_daemon() {
-    Snapshot content = TRY(receive_message(HandoverMessageType::kMountDescription));
+    SavedState content = TRY(receive_message(HandoverMessageType::kMountDescription));
     const uint32_t format = TRY(read_leading_format(content));
-    SnapshotReader reader(format, std::move(content));
+    StateReader reader(format, std::move(content));
     reader.read_into(description_);
     device_ = reader.read_descriptor();
     FileDescriptor memory_file = reader.read_descriptor();
@@ -128,7 +128,7 @@ class Successor {
   }
 
   Result<> check_node() {
-    Snapshot description = TRY(receive_message(HandoverMessageType::kNodeDescription));
+    SavedState description = TRY(receive_message(HandoverMessageType::kNodeDescription));
     return daemon_->get_reactor().run(run_with_timeout(
         get_loop(), kCheckTimeout, daemon_->get_node().check_handover(std::move(description))));
   }
@@ -142,16 +142,16 @@ class Successor {
 
   // The inode table is the bulk of the mount's state, and is decoded in parallel with the node.
   Result<> restore_state() {
-    Snapshot node_content = TRY(receive_message(HandoverMessageType::kNodeState));
-    std::optional<SnapshotReader> mount_reader;
+    SavedState node_content = TRY(receive_message(HandoverMessageType::kNodeState));
+    std::optional<StateReader> mount_reader;
     InodeTable table;
     std::future<Result<>> table_result =
         std::async(std::launch::async | std::launch::deferred, [&]() -> Result<> {
-          Snapshot content = TRY(receive_message(HandoverMessageType::kMountState));
+          SavedState content = TRY(receive_message(HandoverMessageType::kMountState));
           table.restore_state(mount_reader.emplace(description_.format, std::move(content)));
           return mount_reader->get_status();
         });
-    SnapshotReader node_reader(description_.format, std::move(node_content));
+    StateReader node_reader(description_.format, std::move(node_content));
     TRY(daemon_->get_node().restore_state(node_reader));
     TRY(node_reader.check_complete());
     log_debug("handover: the node is restored");
@@ -159,7 +159,7 @@ class Successor {
     return restore_mount(std::move(table), *mount_reader);
   }
 
-  Result<> restore_mount(InodeTable table, SnapshotReader& reader) {
+  Result<> restore_mount(InodeTable table, StateReader& reader) {
     TRY(daemon_->get_session().restore_state(std::move(table), reader));
     reader.read_into(pause_);
     FileDescriptor listener = reader.read_descriptor();
@@ -204,11 +204,11 @@ class Successor {
     return member != nullptr && member->software_version == ROLLFS_VERSION;
   }
 
-  Result<> send_message(HandoverMessageType type, const Snapshot& content = {}) {
+  Result<> send_message(HandoverMessageType type, const SavedState& content = {}) {
     return channel_.send_message(type, content, kPredecessorTimeout);
   }
 
-  Result<Snapshot> receive_message(HandoverMessageType type) {
+  Result<SavedState> receive_message(HandoverMessageType type) {
     return receive_content(channel_, type, kPredecessorTimeout);
   }
 

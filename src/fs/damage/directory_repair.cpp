@@ -295,7 +295,7 @@ class DirectoryRebuilder {
   // A bucket that an earlier repair has dropped and not erased can be readable again. It
   // yields to any bucket with fewer stale names, and then to any with fewer unconfirmed ones.
   Task<Result<>> salvage_unindexed_buckets() {
-    std::multimap<EntryCounts, KeptBucket> doubtful_buckets;
+    std::multimap<EntryCounts, KeptBucket> unverified_buckets;
     for (const RecordNumber number : counter_.list_buckets(id_.number)) {
       if (indexed_buckets_.contains(number)) {
         continue;
@@ -306,10 +306,10 @@ class DirectoryRebuilder {
       if (counts == EntryCounts()) {
         keep_bucket(std::move(bucket));
       } else {
-        doubtful_buckets.emplace(counts, std::move(bucket));
+        unverified_buckets.emplace(counts, std::move(bucket));
       }
     }
-    for (auto& [counts, bucket] : doubtful_buckets) {
+    for (auto& [counts, bucket] : unverified_buckets) {
       const bool is_outdated = counts.stale_count > 0;
       if (is_outdated) {
         count_probe("fs.outdated_bucket_found");

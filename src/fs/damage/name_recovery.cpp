@@ -207,8 +207,7 @@ class NameRecovery {
   }
 
   // Returns a bucket with room for `entry`, to whose name it appends '+' while that exists.
-  Task<Result<LockedBucket>> lock_vacant_name(const LockedDirectory& directory,
-                                              BucketEntry& entry) {
+  Task<Result<LockedBucket>> lock_new_name(const LockedDirectory& directory, BucketEntry& entry) {
     while (true) {
       entry.hash = CO_TRY(check_and_hash_name(entry.name, volume_.superblock));
       LockedBucket bucket = CO_TRY(
@@ -228,7 +227,7 @@ class NameRecovery {
 
   Task<Result<>> add_name(const LockedDirectory& directory, UnnamedInode unnamed) {
     BucketEntry entry{.name = fmt::format("#{}", unnamed.id.number), .inode = unnamed.id};
-    const LockedBucket bucket = CO_TRY(co_await lock_vacant_name(directory, entry));
+    const LockedBucket bucket = CO_TRY(co_await lock_new_name(directory, entry));
     const auto locked = CO_TRY(co_await lock_linked_inode(unnamed.id, LockMode::kExclusive));
     if (!locked) {
       co_return {};

@@ -39,8 +39,7 @@ Task<Result<DirectoryWatcher::SubdirectoryGuards>> DirectoryWatcher::lock_subdir
   co_return guards;
 }
 
-Task<Result<SubdirectoryFreeze>> DirectoryWatcher::freeze_subdirectories(
-    std::set<InodeId> parents) {
+Task<Result<SubdirectoryFreeze>> DirectoryWatcher::lock_subdirectories(std::set<InodeId> parents) {
   SubdirectoryGuards guards = CO_TRY(co_await lock_subdirectories(parents, LockMode::kExclusive));
   std::erase_if(frozen_parents_, [](const auto& entry) { return entry.second.expired(); });
   for (auto guard = guards.begin(); const InodeId parent : parents) {

@@ -22,8 +22,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   // Each rename or removal of a subdirectory of `parents` holds these locks in PR, so EX excludes
   // them all. Shares the guards of a freeze of this node.
   Task<Result<SubdirectoryGuards>> lock_subdirectories(std::set<InodeId> parents, LockMode mode);
-  // See Filesystem::freeze_subdirectories().
-  Task<Result<SubdirectoryFreeze>> freeze_subdirectories(std::set<InodeId> parents);
+  // See Filesystem::lock_subdirectories().
+  Task<Result<SubdirectoryFreeze>> lock_subdirectories(std::set<InodeId> parents);
   // Takes the name lock of a referenced directory, and keeps it until another node needs it.
   Task<> watch_name(InodeId id);
   // Locks the name of a directory for its rename or removal.

@@ -150,14 +150,14 @@ Task<Result<>> ReferenceTable::prepare_downconversion(LockName name, LockMode /*
   return Result<>();  // The lock covers no data.
 }
 
-void ReferenceTable::save_state(SnapshotWriter& writer) const {
+void ReferenceTable::save_state(StateWriter& writer) const {
   writer.write_count(references_.size());
   for (const auto& [number, reference] : references_) {
     writer.write(number, reference.generation, reference.count);
   }
 }
 
-void ReferenceTable::restore_state(SnapshotReader& reader) {
+void ReferenceTable::restore_state(StateReader& reader) {
   size_t count = reader.read_count();
   references_.reserve(count);
   for (; count > 0; --count) {

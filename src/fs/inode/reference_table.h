@@ -56,8 +56,8 @@ class ReferenceTable : private LockHooks {
   [[nodiscard]] std::vector<InodeId> list_requested_inodes() const;
   [[nodiscard]] size_t get_count() const { return references_.size(); }
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Reference {

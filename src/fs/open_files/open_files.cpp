@@ -14,13 +14,13 @@ constexpr Duration kRejoinSizeTimeout = 1s;
 constexpr Duration kMaxRefreshDelay = 10s;
 
 bool has_finished_recovery(const View& previous_view, const View& view) {
-  const auto is_gone = [&](const auto& node) {
+  const auto is_removed = [&](const auto& node) {
     return view.find_member(node.id) == nullptr && view.find_recovery(node.id) == nullptr;
   };
   // A node can skip the views that list a recovery, and cannot tell that from a clean leave.
-  return std::ranges::any_of(previous_view.recoveries, is_gone) ||
+  return std::ranges::any_of(previous_view.recoveries, is_removed) ||
          (view.epoch > previous_view.epoch + 1 &&
-          std::ranges::any_of(previous_view.members, is_gone));
+          std::ranges::any_of(previous_view.members, is_removed));
 }
 
 }  // namespace

@@ -65,19 +65,19 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
 }
 
 // Returns the time of the change if other nodes may see it late.
-std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& vacant,
+std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& new_name,
                                      const Inode& inode) {
-  BucketEntry entry{vacant.hash, std::string(vacant.name), inode.get_id(),
+  BucketEntry entry{new_name.hash, std::string(new_name.name), inode.get_id(),
                     inode.get_fields().mode & S_IFMT};
-  if (vacant.is_pending) {
-    services.pending_names.add({vacant.directory->get_id(), std::move(entry)});
-    vacant.directory->creation_credit = vacant.directory->name_lock_count = 0;
+  if (new_name.is_pending) {
+    services.pending_names.add({new_name.directory->get_id(), std::move(entry)});
+    new_name.directory->creation_credit = new_name.directory->name_lock_count = 0;
   } else {
-    vacant.bucket->put(std::move(entry));
-    services.sharing.score_change(vacant.directory, *vacant.bucket, vacant.hash);
-    vacant.directory->creation_credit = Directory::kCreationCredit;
+    new_name.bucket->put(std::move(entry));
+    services.sharing.score_change(new_name.directory, *new_name.bucket, new_name.hash);
+    new_name.directory->creation_credit = Directory::kCreationCredit;
   }
-  return services.times.record_change(vacant.directory, vacant.is_scratch_file);
+  return services.times.record_change(new_name.directory, new_name.is_scratch_file);
 }
 
 // Locks the bucket that lists the file `name` in EX. A pending name moves there first.
@@ -210,25 +210,25 @@ void pass_first_reference(const NamespaceServices& services, InodeId id, LockGua
 
 // Returns nothing if the name can no longer be pending.
 Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& services,
-                                                  NewName& vacant, NewFile file,
+                                                  NewName& new_name, NewFile file,
                                                   SpacePriority priority) {
-  const InodeId parent = vacant.directory->get_id();
+  const InodeId parent = new_name.directory->get_id();
   Inheritance inherited = CO_TRY(co_await inherit_from_parent(services, parent, file));
   QuotaReservation quota = CO_TRY(co_await services.quotas.reserve(inherited.charge));
   const bool is_directory = S_ISDIR(file.mode);
-  if (is_directory && vacant.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
+  if (is_directory && new_name.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
   }
-  if (vacant.is_pending) {
-    CO_TRY(co_await services.pending_names.add_capacity(vacant.name));
+  if (new_name.is_pending) {
+    CO_TRY(co_await services.pending_names.add_capacity(new_name.name));
   }
   NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
-  if (!vacant.is_scratch_file) {
-    CO_TRY(co_await services.times.lock_for_persistent_change(vacant.directory));
+  if (!new_name.is_scratch_file) {
+    CO_TRY(co_await services.times.lock_for_persistent_change(new_name.directory));
   }
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, priority));
-  if (vacant.is_pending && !services.pending_names.can_add(vacant.name)) {
+  if (new_name.is_pending && !services.pending_names.can_add(new_name.name)) {
     count_probe("fs.pending_name_refused");
     co_return std::nullopt;
   }
@@ -243,7 +243,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     fields.parent = parent;
     services.directories.create(id, std::move(prepared.index_record),
                                 std::move(prepared.bucket_record), fields.change_time);
-    ++vacant.directory->modify_fields().subdirectory_count;
+    ++new_name.directory->modify_fields().subdirectory_count;
   } else {
     fields.last_parent = parent.number;
   }
@@ -256,15 +256,15 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (file.is_opened_for_writing) {
     services.files.get_deferred_writes().handle_creation(*inode);
   }
-  services.scratch.record_creation(id, file, parent, vacant.hash,
-                                   insert_name(services, vacant, *inode));
+  services.scratch.record_creation(id, file, parent, new_name.hash,
+                                   insert_name(services, new_name, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   reservation = {};
   const bool defers_commit = file.may_defer_commit && S_ISREG(file.mode);
   if (defers_commit) {
     services.deferred_creations.start_commit(*inode);
   } else {
-    CO_TRY(co_await (vacant.is_pending
+    CO_TRY(co_await (new_name.is_pending
                          ? services.pending_names.commit_change(parent, /*is_removal=*/false)
                          : services.volume.log.commit()));
   }
@@ -402,7 +402,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
     inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
     flagger.add_name(*inode, parent, /*keeps_old_name=*/true);
   } while (flagger.has_pending_directories());
-  NewName& vacant = *locked_name;
+  NewName& new_name = *locked_name;
   CO_TRY(co_await run_access_check(services.volume, *inode, check_source));
   if (inode->is_directory()) {
     co_return make_error(EPERM);
@@ -414,7 +414,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   CO_TRY(services.losses.check_publication(*inode));
   ProjectChange project = CO_TRY(
       co_await prepare_project_change(services.quotas, *inode, std::nullopt, rules.project_id));
-  CO_TRY(co_await services.times.lock_for_persistent_change(vacant.directory));
+  CO_TRY(co_await services.times.lock_for_persistent_change(new_name.directory));
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
 
   record_logged_change(services.volume, receipt, id);
@@ -426,7 +426,7 @@ Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, Ino
   fields.change_time = services.volume.get_timestamp();
   fields.last_parent = parent.number;
   apply_project_change(*inode, std::move(project));
-  insert_name(services, vacant, *inode);
+  insert_name(services, new_name, *inode);
   reservation = {};
   CO_TRY(co_await services.volume.log.commit());
   reference.pass_to_caller();

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kQueryInterval = 100ms;
-constexpr SnapshotSection kSection{"fs.grace_period"};
+constexpr StateSection kSection{"fs.grace_period"};
 
 // A skipped view can have held the whole recovery of a departed member.
 bool may_show_new_failure(const View& previous, const View& view) {
@@ -181,7 +181,7 @@ Task<> GracePeriod::defer_orphan(GraceKind kind, Duration duration) {
 }
 
 // The successor receives the claims again. Any remaining time makes it wait for them.
-void GracePeriod::save_state(SnapshotWriter& writer) const {
+void GracePeriod::save_state(StateWriter& writer) const {
   const Duration remaining_time =
       std::max({get_remaining_time(GraceKind::kFailure),
                 waiting_count_ == 0 ? 0s : get_remaining_time(GraceKind::kRevocable),
@@ -192,7 +192,7 @@ void GracePeriod::save_state(SnapshotWriter& writer) const {
 }
 
 // Also ends the initial period of kRevocable, which each upgrade would otherwise start again.
-void GracePeriod::restore_state(SnapshotReader& reader) {
+void GracePeriod::restore_state(StateReader& reader) {
   Duration remaining_time = get_remaining_time(GraceKind::kFailure);
   reader.read_section(kSection, [&] { reader.read_into(remaining_time); });
   last_failure_time_ = volume_.get_loop().get_time();

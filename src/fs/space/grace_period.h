@@ -54,8 +54,8 @@ class GracePeriod {
   // Returns after `duration`, or when the period of `kind` is ended early.
   Task<> defer_orphan(GraceKind kind, Duration duration);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Period {

@@ -556,7 +556,7 @@ Task<> OrphanReclaimer::stop(Duration timeout) {
   tasks_.cancel_all();
 }
 
-void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
+void OrphanReclaimer::save_state(StateWriter& writer) const {
   std::set<InodeId> ids = restored_temporary_files_;
   for (const auto& [id, file] : temporary_files_) {
     ids.insert(id);
@@ -564,7 +564,7 @@ void OrphanReclaimer::save_state(SnapshotWriter& writer) const {
   writer.write(ids);
 }
 
-void OrphanReclaimer::restore_state(SnapshotReader& reader) {
+void OrphanReclaimer::restore_state(StateReader& reader) {
   reader.read_into(restored_temporary_files_);
 }
 

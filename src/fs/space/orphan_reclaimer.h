@@ -51,8 +51,8 @@ class OrphanReclaimer {
   [[nodiscard]] std::vector<PendingOrphan> list_orphans(size_t max_count) const;
 
   // The slot table does not tell the temporary files from the other orphans.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   static constexpr size_t kMaxActiveCount = 128;

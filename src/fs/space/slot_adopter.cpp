@@ -17,7 +17,7 @@ constexpr Duration kStopLockTimeout = 20s;
 constexpr Duration kReleasePollInterval = 10ms;
 constexpr Duration kLogCloseTimeout = 10s;
 constexpr Duration kDrainIdleTimeout = 100ms;
-constexpr SnapshotSection kExcessOrphanSection{"fs.excess_orphans"};
+constexpr StateSection kExcessOrphanSection{"fs.excess_orphans"};
 
 Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
   while (true) {
@@ -285,13 +285,13 @@ void SlotAdopter::release_own_slot() {
   stop_guard_ = {};
 }
 
-void SlotAdopter::save_state(SnapshotWriter& writer) const {
+void SlotAdopter::save_state(StateWriter& writer) const {
   if (!excess_orphans_.empty()) {
     writer.write_section(kExcessOrphanSection, [&] { writer.write(excess_orphans_); });
   }
 }
 
-void SlotAdopter::restore_state(SnapshotReader& reader) {
+void SlotAdopter::restore_state(StateReader& reader) {
   reader.read_section(kExcessOrphanSection, [&] { reader.read_into(excess_orphans_); });
 }
 

@@ -21,8 +21,8 @@ class SlotAdopter : private LockHooks {
   // Call when the table no longer changes.
   void release_own_slot();
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,

@@ -29,7 +29,7 @@ Task<Result<SlotHeader>> repair_header(const Volume& volume, SlotIndex slot) {
 }
 
 // A member locks its slot before it opens the log, and converts that itself.
-Task<Result<>> convert_if_vacant(const Volume& volume, SlotIndex slot) {
+Task<Result<>> convert_if_unused(const Volume& volume, SlotIndex slot) {
   if (slot == volume.slot) {
     co_return {};
   }
@@ -120,12 +120,12 @@ Task<Result<>> repair_slot(const Volume& volume, SlotIndex slot) {
   co_return {};
 }
 
-Task<Result<>> convert_vacant_slots(const Volume& volume) {
+Task<Result<>> convert_unused_slots(const Volume& volume) {
   constexpr size_t kMaxConcurrentSlotCount = 16;
   std::vector<Task<Result<>>> conversions;
   conversions.reserve(volume.superblock.slot_count);
   for (SlotIndex slot = 0; slot < volume.superblock.slot_count; ++slot) {
-    conversions.push_back(convert_if_vacant(volume, slot));
+    conversions.push_back(convert_if_unused(volume, slot));
   }
   return run_all(volume.get_loop(), std::move(conversions), kMaxConcurrentSlotCount);
 }

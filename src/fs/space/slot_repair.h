@@ -17,6 +17,6 @@ Task<Result<std::vector<Result<SlotHeader>>>> read_slot_headers(const Volume& vo
 Task<Result<>> repair_slot(const Volume& volume, SlotIndex slot);
 
 // For the conversion to format 2: gives each vacant slot the copies of its log and slot headers.
-Task<Result<>> convert_vacant_slots(const Volume& volume);
+Task<Result<>> convert_unused_slots(const Volume& volume);
 
 }  // namespace rollfs

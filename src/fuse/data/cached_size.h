@@ -23,7 +23,7 @@ struct SizeBounds {
     return {std::max(min, other.min), std::min(max, other.max)};
   }
   bool operator==(const SizeBounds&) const = default;
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&SizeBounds::min, &SizeBounds::max);
   }
 };

@@ -68,8 +68,8 @@ std::optional<bool> find_write_rollback(pid_t thread_id) {
 void CallerIntent::record_failed_write(const Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   failed_writes_[inode] = {request.header.pid, request.get_argument<fuse_write_in>().fh,
-                           sizes_.get_state(inode).get_append_offsets(),
-                           sizes_.get_lock_history(inode).request_count};
+                           size_updater_.get_state(inode).get_append_offsets(),
+                           size_updater_.get_lock_history(inode).request_count};
 }
 
 Task<std::optional<bool>> CallerIntent::is_write_rollback(const Request& request) {
@@ -79,10 +79,10 @@ Task<std::optional<bool>> CallerIntent::is_write_rollback(const Request& request
   const bool follows_failed_write =
       found != failed_writes_.end() && found->second.thread_id == request.header.pid &&
       found->second.file_handle == input.fh && found->second.sizes.contains(input.size) &&
-      sizes_.get_lock_history(inode).request_count == found->second.locked_request_count + 1;
+      size_updater_.get_lock_history(inode).request_count == found->second.locked_request_count + 1;
   // A rollback reads the cached size under the lock of the inode, like an append. The bounds can
   // be too high after a failed WRITE: the kernel ignores the later WRITEs of the same call.
-  const bool may_be_cached_size = sizes_.may_be_append_offset(inode, input.size);
+  const bool may_be_cached_size = size_updater_.may_be_append_offset(inode, input.size);
   if (found == failed_writes_.end() && !may_be_cached_size) {
     co_return false;
   }

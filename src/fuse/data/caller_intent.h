@@ -11,7 +11,7 @@ namespace rollfs {
 class CallerIntent {
  public:
   CallerIntent(WorkerThreads& workers, SizeUpdater& sizes, dev_t device_number)
-      : workers_(workers), sizes_(sizes), device_number_(device_number) {}
+      : workers_(workers), size_updater_(sizes), device_number_(device_number) {}
 
   // Call for each WRITE that fails.
   void record_failed_write(const Request& request);
@@ -39,7 +39,7 @@ class CallerIntent {
   };
 
   WorkerThreads& workers_;
-  SizeUpdater& sizes_;
+  SizeUpdater& size_updater_;
   dev_t device_number_;
   boost::unordered_flat_map<KernelInodeId, FailedWrite> failed_writes_;  // The last of each file.
 };

@@ -240,7 +240,7 @@ void DroppedPageMonitor::record_write_back(KernelInodeId inode, FileRange range)
   const uint64_t page_size = ::getpagesize();
   const std::optional<FileRange> previous = std::exchange(files_[inode].last_write_back, range);
   files_[inode].has_write_back = true;
-  if (pages_.is_invalidating(inode) ||
+  if (page_invalidator_.is_invalidating(inode) ||
       (range.end - range.begin <= page_size &&
        previous == FileRange{range.begin - page_size, range.begin})) {
     record_invalidation(inode);
@@ -335,7 +335,7 @@ Task<> DroppedPageMonitor::scan_processes(KernelInodeId inode, InodeId id, ReadC
   scans_.erase(inode);
 }
 
-void DroppedPageMonitor::save_state(SnapshotWriter& writer) const {
+void DroppedPageMonitor::save_state(StateWriter& writer) const {
   writer.write_count(files_.size());
   for (const auto& [inode, file] : files_) {
     writer.write(inode, file.has_write_back, file.has_dropped_page, file.has_unwatched_page);
@@ -346,7 +346,7 @@ void DroppedPageMonitor::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void DroppedPageMonitor::restore_state(SnapshotReader& reader) {
+void DroppedPageMonitor::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     File& file = files_[reader.read<KernelInodeId>()];
     reader.read_into(file.has_write_back, file.has_dropped_page, file.has_unwatched_page);

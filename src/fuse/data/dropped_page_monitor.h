@@ -23,7 +23,7 @@ class DroppedPageMonitor {
       : device_number_(device_number),
         workers_(workers),
         table_(table),
-        pages_(pages),
+        page_invalidator_(pages),
         errors_(errors),
         tasks_(loop) {}
 
@@ -58,8 +58,8 @@ class DroppedPageMonitor {
   Task<> wait_for_scans(KernelInodeId inode);
 
   // The monitor is idle.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   // By process, its `read_bytes` just after its first page READ. A worker sets it.
@@ -89,7 +89,7 @@ class DroppedPageMonitor {
   dev_t device_number_;
   WorkerThreads& workers_;
   InodeTable& table_;
-  PageInvalidator& pages_;
+  PageInvalidator& page_invalidator_;
   StoreErrors& errors_;
   std::map<KernelInodeId, File> files_;
   std::map<KernelInodeId, Scans> scans_;

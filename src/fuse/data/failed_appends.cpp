@@ -11,7 +11,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kSection{"fuse.failed_appends", SectionKind::kCritical};
+constexpr StateSection kSection{"fuse.failed_appends", SectionKind::kCritical};
 
 // Returns nothing unless `call` is a synchronous write.
 std::optional<uint64_t> count_buffers(const std::optional<BlockedSystemCall>& call) {
@@ -99,7 +99,7 @@ void FailedAppends::record_io_error(const Request& request) {
     return;
   }
   const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(request.header.pid);
-  if (may_continue_append(request, call, sizes_.get_lock_history(caller->inode))) {
+  if (may_continue_append(request, call, size_updater_.get_lock_history(caller->inode))) {
     if (is_ring_request(request, call)) {
       caller->thread_id = 0;  // Any thread can run the next submission.
     }
@@ -117,13 +117,13 @@ void FailedAppends::record_release(KernelInodeId inode, uint64_t file_handle) {
   }
 }
 
-void FailedAppends::save_state(SnapshotWriter& writer) const {
+void FailedAppends::save_state(StateWriter& writer) const {
   if (!writers_.empty()) {
     writer.write_section(kSection, [&] { writer.write(writers_); });
   }
 }
 
-void FailedAppends::restore_state(SnapshotReader& reader) {
+void FailedAppends::restore_state(StateReader& reader) {
   reader.read_section(kSection, [&] { reader.read_into(writers_); });
 }
 

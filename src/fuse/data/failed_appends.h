@@ -15,7 +15,7 @@ namespace rollfs {
 // that description, until a write() of the same thread has failed.
 class FailedAppends {
  public:
-  FailedAppends(InodeTable& table, SizeUpdater& sizes) : table_(table), sizes_(sizes) {}
+  FailedAppends(InodeTable& table, SizeUpdater& sizes) : table_(table), size_updater_(sizes) {}
 
   // True if `request` must fail with EIO.
   bool take_error(const Request& request);
@@ -23,8 +23,8 @@ class FailedAppends {
   void record_io_error(const Request& request);
   void record_release(KernelInodeId inode, uint64_t file_handle);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   // These write and read the RecoveryRecord of the table.
   void publish_state();
   void recover_state();
@@ -40,7 +40,7 @@ class FailedAppends {
     [[nodiscard]] uint64_t get_entry_key() const {
       return (uint64_t{handle_number} << 32U) | thread_id;
     }
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Writer::inode, &Writer::handle_number, &Writer::thread_id,
                         &Writer::lock_owner);
     }
@@ -51,7 +51,7 @@ class FailedAppends {
   void publish_writer(const Writer& writer);
 
   InodeTable& table_;
-  SizeUpdater& sizes_;
+  SizeUpdater& size_updater_;
   std::set<Writer> writers_;
 };
 

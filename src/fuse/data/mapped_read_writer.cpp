@@ -7,7 +7,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kWatchedPageSection{"fuse.watched_pages"};
+constexpr StateSection kWatchedPageSection{"fuse.watched_pages"};
 constexpr size_t kMaxSafeThreadCount = 65536;
 
 bool is_direct_read(const Request& request) {
@@ -89,7 +89,7 @@ void MappedReadWriter::import_files(const InodeBitmap& inodes_with_pages) {
   }
 }
 
-void MappedReadWriter::save_state(SnapshotWriter& writer) const {
+void MappedReadWriter::save_state(StateWriter& writer) const {
   if (!mapped_files_.empty() || watcher_.has_pages()) {
     writer.write_section(kWatchedPageSection, [&] {
       writer.write(mapped_files_);
@@ -99,7 +99,7 @@ void MappedReadWriter::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void MappedReadWriter::restore_state(SnapshotReader& reader, const InodeBitmap& inodes_with_pages) {
+void MappedReadWriter::restore_state(StateReader& reader, const InodeBitmap& inodes_with_pages) {
   if (!reader.has_section(kWatchedPageSection)) {
     import_files(inodes_with_pages);
   }
@@ -207,7 +207,7 @@ Task<Result<>> MappedReadWriter::write_to_file(Filesystem& filesystem, KernelIno
   co_await writable_pages_.begin_change(inode, guard);
   watcher_.ignore_range(inode, {offset, offset + data.size()});
   CO_TRY(co_await filesystem.write(id, offset, data, {.is_store = true}));
-  co_await pages_.invalidate_pages(inode);
+  co_await page_invalidator_.invalidate_pages(inode);
   co_return {};
 }
 

@@ -27,7 +27,7 @@ class MappedReadWriter {
       : device_number_(device_number),
         workers_(workers),
         table_(table),
-        pages_(pages),
+        page_invalidator_(pages),
         writable_pages_(writable_pages),
         dropped_pages_(dropped_pages),
         watcher_(watcher),
@@ -45,8 +45,8 @@ class MappedReadWriter {
   void export_files(InodeBitmap& inodes_with_pages) const;
   void import_files(const InodeBitmap& inodes_with_pages);
   // These include PageWatcher and DroppedPageMonitor.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader, const InodeBitmap& inodes_with_pages);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader, const InodeBitmap& inodes_with_pages);
 
   // True if write_data() must precede the reply to `request`.
   [[nodiscard]] bool may_lose_data(const Request& request) const;
@@ -67,7 +67,7 @@ class MappedReadWriter {
   dev_t device_number_;
   WorkerThreads& workers_;
   InodeTable& table_;
-  PageInvalidator& pages_;
+  PageInvalidator& page_invalidator_;
   WritablePages& writable_pages_;
   DroppedPageMonitor& dropped_pages_;
   PageWatcher& watcher_;

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kDrainPollInterval = 5ms;
 constexpr Duration kNarrowingTimeout = 20ms;
 constexpr Duration kSettlingTimeout = 1s;
-constexpr SnapshotSection kImmutableSection{"fuse.immutable_files"};
+constexpr StateSection kImmutableSection{"fuse.immutable_files"};
 // Exceeds what other nodes append while stop() runs.
 constexpr uint64_t kFinalSizeIncrement = kGiB;
 
@@ -28,10 +28,10 @@ OpenFileTracker::OpenFileTracker(SizeUpdater& sizes, WritablePages& writable_pag
                                  dev_t device_number)
     : services_(sizes.get_services()),
       table_(services_.table),
-      sizes_(sizes),
+      size_updater_(sizes),
       descriptors_(table_),
-      intent_(services_.threads, sizes_, device_number),
-      size_guard_(sizes_, writable_pages) {}
+      intent_(services_.threads, size_updater_, device_number),
+      size_guard_(size_updater_, writable_pages) {}
 
 void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
   filesystem_ = filesystem;
@@ -42,11 +42,12 @@ void OpenFileTracker::set_filesystem(Filesystem* filesystem) {
 // sendfile() would report the end of a file without a request. It now needs a page, and fails. A
 // cached last page would supply zeros, so the pages go first.
 Task<> OpenFileTracker::stop() {
-  sizes_.stop();
+  size_updater_.stop();
   std::vector<std::pair<KernelInodeId, uint64_t>> sizes;
   for (const InodeId id : list_open_files()) {
     const KernelInodeId inode = table_.find_inode(id);
-    const uint64_t max_size = std::min(sizes_.get_state(inode).get_bounds().max, kMaxFileSize);
+    const uint64_t max_size =
+        std::min(size_updater_.get_state(inode).get_bounds().max, kMaxFileSize);
     if (!table_.get_inode(inode).is_immutable) {
       sizes.emplace_back(inode, max_size + kFinalSizeIncrement);
     }
@@ -65,7 +66,7 @@ bool OpenFileTracker::needs_preparation(Request& request) {
   const KernelInodeId inode = request.header.nodeid;
   if (request.header.opcode == FUSE_WRITE) {
     const uint64_t offset = request.get_argument<fuse_write_in>().offset;
-    if (request.is_append() || sizes_.may_be_append_offset(inode, offset)) {
+    if (request.is_append() || size_updater_.may_be_append_offset(inode, offset)) {
       request.end_check = EndCheck::kNonBlocking;
     }
     return inflater_.is_inflated_offset(inode, offset);
@@ -80,7 +81,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
   if (std::exchange(request.end_check, EndCheck::kNone) == EndCheck::kBlocking) {
     // Releases before 1.3.1 pass no WriteHistory, but only another node can overtake an append.
     if (follows_upgrade_ && !request.is_append() &&
-        sizes_.get_state(inode).get_append_offsets().max >= kMaxFileSize &&
+        size_updater_.get_state(inode).get_append_offsets().max >= kMaxFileSize &&
         filesystem_->is_unwatched_file(table_.get_inode(inode).id)) {
       co_return {};
     }
@@ -92,7 +93,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
           co_await intent_.overrides_append_mode(request, table_.get_inode(inode).id.number)) {
     request.overrides_append_mode = *is_overridden;
   } else if ((write.flags & O_APPEND) != 0 && !is_offset_unexplained(inode, write.offset)) {
-    if (!sizes_.may_be_append_offset(inode, write.offset)) {
+    if (!size_updater_.may_be_append_offset(inode, write.offset)) {
       request.overrides_append_mode = true;
     } else if (co_await intent_.may_be_positioned_ring_write(request)) {
       co_return co_await refuse_ambiguous_write(inode);
@@ -106,7 +107,7 @@ Task<Result<>> OpenFileTracker::resolve_append_mode(Request& request) {
 // Nothing is written, and a repeated call is unambiguous unless the size changes again.
 Task<Result<>> OpenFileTracker::refuse_ambiguous_write(KernelInodeId inode) {
   count_probe("fuse.ambiguous_write_refused");
-  sizes_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
+  size_updater_.get_lock_history(inode).next_append_offset.reset();  // The error ends the call.
   CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
   co_return make_error(EINTR);
 }
@@ -114,7 +115,7 @@ Task<Result<>> OpenFileTracker::refuse_ambiguous_write(KernelInodeId inode) {
 // True if `offset` counts as an append offset only because no WriteHistory was inherited, and no
 // other node uses the file.
 bool OpenFileTracker::is_offset_unexplained(KernelInodeId inode, uint64_t offset) {
-  const SizeBounds offsets = sizes_.get_state(inode).get_append_offsets();
+  const SizeBounds offsets = size_updater_.get_state(inode).get_append_offsets();
   return offsets.max >= kMaxFileSize && offsets.contains(offset) &&
          filesystem_->is_unwatched_file(table_.get_inode(inode).id) &&
          (offsets.min == 0 ||
@@ -136,17 +137,18 @@ bool OpenFileTracker::is_opening_copy_target(const Request& request) const {
 bool OpenFileTracker::must_wait_for_copy(const Request& request) {
   const KernelInodeId inode = request.opened_inode;
   return inode != 0 && (get_open_flags(request) & O_ACCMODE) == O_RDWR &&
-         table_.get_inode(inode).open_count > 0 && sizes_.get_lock_history(inode).is_copy &&
-         sizes_.get_state(inode).has_unfinished_call();
+         table_.get_inode(inode).open_count > 0 && size_updater_.get_lock_history(inode).is_copy &&
+         size_updater_.get_state(inode).has_unfinished_call();
 }
 
 Task<> OpenFileTracker::wait_for_copy(const Request& request) {
   const KernelInodeId inode = request.opened_inode;
-  const uint64_t request_count = sizes_.get_lock_history(inode).request_count;
+  const uint64_t request_count = size_updater_.get_lock_history(inode).request_count;
   while (must_wait_for_copy(request) && !services_.is_draining() &&
-         sizes_.get_lock_history(inode).request_count == request_count) {
+         size_updater_.get_lock_history(inode).request_count == request_count) {
     count_probe("fuse.open_waited_for_copy");
-    co_await sizes_.wait_for_locked_call(inode, services_.loop.get_time() + kDrainPollInterval);
+    co_await size_updater_.wait_for_locked_call(inode,
+                                                services_.loop.get_time() + kDrainPollInterval);
   }
 }
 
@@ -205,12 +207,12 @@ Task<Result<>> OpenFileTracker::prepare_truncation(Request& request) {
 Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_shrunk) {
   return and_then(filesystem_->watch_size(table_.get_inode(inode).id),
                   [this, inode, may_have_shrunk](std::optional<uint64_t> size) -> Task<Result<>> {
-                    const CachedSize& cached = sizes_.get_state(inode);
+                    const CachedSize& cached = size_updater_.get_state(inode);
                     if (!size || (cached.get_bounds().min >= *size &&
                                   (!may_have_shrunk || cached.get_bounds().max <= *size))) {
                       return Result<>();
                     }
-                    sizes_.change_state(inode, [&](CachedSize& state) {
+                    size_updater_.change_state(inode, [&](CachedSize& state) {
                       may_have_shrunk ? state.reset_goals(*size) : state.raise_to(*size);
                     });
                     return wait_in_request(inode, make_update_check(inode, *size, may_have_shrunk));
@@ -222,7 +224,7 @@ Task<Result<>> OpenFileTracker::refresh_size(KernelInodeId inode, bool may_have_
 std::function<bool(const CachedSize&)> OpenFileTracker::make_update_check(KernelInodeId inode,
                                                                           uint64_t size,
                                                                           bool may_have_shrunk) {
-  return [=, count = sizes_.get_state(inode).get_lowering_count()](const CachedSize& state) {
+  return [=, count = size_updater_.get_state(inode).get_lowering_count()](const CachedSize& state) {
     return !state.is_raising_to(size) &&
            (!may_have_shrunk || !state.is_lowering() || state.get_lowering_count() != count ||
             state.is_lowering_deferred());
@@ -232,15 +234,15 @@ std::function<bool(const CachedSize&)> OpenFileTracker::make_update_check(Kernel
 Task<Result<>> OpenFileTracker::wait_in_request(KernelInodeId inode,
                                                 std::function<bool(const CachedSize&)> is_updated) {
   for (bool is_complete = false; !is_complete && !services_.is_draining();) {
-    is_complete = co_await sizes_.wait_for_state(inode, is_updated,
-                                                 services_.loop.get_time() + kDrainPollInterval);
+    is_complete = co_await size_updater_.wait_for_state(
+        inode, is_updated, services_.loop.get_time() + kDrainPollInterval);
   }
   co_return {};
 }
 
 bool OpenFileTracker::has_unguarded_caller(const Request& request) {
   return request.opened_inode != 0 && (get_open_flags(request) & O_ACCMODE) != O_WRONLY &&
-         sizes_.get_state(request.opened_inode).has_unguarded_caller();
+         size_updater_.get_state(request.opened_inode).has_unguarded_caller();
 }
 
 // The open makes the kernel discard their replies, but one that has stored its size has yet to zero
@@ -251,7 +253,7 @@ Task<> OpenFileTracker::wait_for_unguarded_callers(KernelInodeId inode, ReplyTra
     return reply.opcode != FUSE_GETATTR && reply.opcode != FUSE_LOOKUP;
   });
   co_await replies.wait_until_processed(std::move(reports));
-  sizes_.change_state(inode, &CachedSize::finish_unguarded_callers);
+  size_updater_.change_state(inode, &CachedSize::finish_unguarded_callers);
 }
 
 // No writer waits for the invalidation that the last close has started. See PageRetention.
@@ -267,16 +269,16 @@ bool OpenFileTracker::opens_new_immutable_file(const Request& request) const {
 
 // The pages can be from before a rejoin. So can a writable descriptor, whose mapping could store to
 // them.
-Task<Result<>> OpenFileTracker::settle_immutable_file(KernelInodeId inode) {
+Task<Result<>> OpenFileTracker::synchronize_immutable_file(KernelInodeId inode) {
   const std::optional<uint64_t> size =
       CO_TRY(co_await filesystem_->watch_size(table_.get_inode(inode).id));
   CO_TRY(co_await refresh_size(inode, /*may_have_shrunk=*/true));
   const auto is_settled = [&] {
-    const CachedSize& state = sizes_.get_state(inode);
+    const CachedSize& state = size_updater_.get_state(inode);
     return !size || (state.is_exact(*size) && !state.may_zero_data(*size) && state.can_send_size());
   };
   if (!is_settled()) {
-    co_await sizes_.wait_for_callers(inode, services_.loop.get_time() + kSettlingTimeout);
+    co_await size_updater_.wait_for_callers(inode, services_.loop.get_time() + kSettlingTimeout);
   }
   co_await services_.pages.invalidate_pages(inode);
   if (is_settled() && descriptors_.get_counts(inode).writable == 0) {
@@ -324,7 +326,7 @@ Task<> OpenFileTracker::complete_request(Request& request, Reply& reply, ReplyTr
   }
   if (request.header.opcode == FUSE_OPEN) {
     if (opens_new_immutable_file(request)) {
-      std::ignore = co_await settle_immutable_file(request.opened_inode);
+      std::ignore = co_await synchronize_immutable_file(request.opened_inode);
     } else if (may_load_mapped_library(request) &&
                co_await is_called_by_loader(services_.threads, request)) {
       enable_page_cache(reply);
@@ -370,9 +372,9 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
     size_guard_.record_reply(request, *reply, reply_inode);
   } else if (request.header.opcode == FUSE_WRITE) {
     intent_.record_failed_write(request);
-    sizes_.change_state(request.header.nodeid, &CachedSize::record_failed_write);
+    size_updater_.change_state(request.header.nodeid, &CachedSize::record_failed_write);
   }
-  sizes_.end_request(request);
+  size_updater_.end_request(request);
   if (request.is_append()) {
     inflater_.record_appender(request.header.nodeid);
   }
@@ -380,7 +382,7 @@ void OpenFileTracker::record_reply(const Request& request, const Reply* reply,
 
 void OpenFileTracker::handle_count_change(KernelInodeId inode) {
   const OpenCounts counts = descriptors_.get_counts(inode);
-  sizes_.change_state(inode, [&](CachedSize& state) {
+  size_updater_.change_state(inode, [&](CachedSize& state) {
     if (counts.total > 0 && !state.is_open() && !state.is_exact(state.get_bounds().min)) {
       services_.channel.invalidate_attributes(inode);  // Discards the unguarded replies.
     }
@@ -437,22 +439,23 @@ Task<> OpenFileTracker::update_size(InodeId id, uint64_t size, bool may_have_shr
     co_return;
   }
   if (may_have_shrunk) {
-    sizes_.record_truncation(inode);
+    size_updater_.record_truncation(inode);
   }
-  sizes_.change_state(inode, [&](CachedSize& state) {
+  size_updater_.change_state(inode, [&](CachedSize& state) {
     if (may_have_shrunk) {
       state.reset_goals(size);
     } else if (size > state.get_bounds().min) {
       state.raise_to(size);
     }
   });
-  co_await sizes_.wait_for_state(inode, make_update_check(inode, size, may_have_shrunk));
+  co_await size_updater_.wait_for_state(inode, make_update_check(inode, size, may_have_shrunk));
   // Until an append can no longer have the old size, a write at that offset is ambiguous.
   if (descriptors_.get_counts(inode).total > 0 &&
-      sizes_.get_state(inode).has_outdated_append_offsets()) {
-    sizes_.change_state(inode, &CachedSize::request_lock_pass);
-    co_await sizes_.wait_for_state(inode, std::not_fn(&CachedSize::has_outdated_append_offsets),
-                                   services_.loop.get_time() + kNarrowingTimeout);
+      size_updater_.get_state(inode).has_outdated_append_offsets()) {
+    size_updater_.change_state(inode, &CachedSize::request_lock_pass);
+    co_await size_updater_.wait_for_state(inode,
+                                          std::not_fn(&CachedSize::has_outdated_append_offsets),
+                                          services_.loop.get_time() + kNarrowingTimeout);
   }
 }
 
@@ -467,14 +470,14 @@ void OpenFileTracker::inherit_files() {
 }
 
 void OpenFileTracker::recover_files() {
-  sizes_.recover_state();
+  size_updater_.recover_state();
   inherit_files();
   inflater_.recover_files();
 }
 
-void OpenFileTracker::save_state(SnapshotWriter& writer) const {
+void OpenFileTracker::save_state(StateWriter& writer) const {
   descriptors_.save_state(writer);
-  sizes_.save_state(writer);
+  size_updater_.save_state(writer);
   std::vector<KernelInodeId> immutable_inodes;
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     if (table_.get_inode(inode).is_immutable) {
@@ -486,7 +489,7 @@ void OpenFileTracker::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void OpenFileTracker::restore_state(SnapshotReader& reader) {
+void OpenFileTracker::restore_state(StateReader& reader) {
   reader.read_section(kImmutableSection, [&] {
     for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
       if (reader.require(inode < table_.get_id_limit(), "an immutable inode is unknown")) {
@@ -496,7 +499,7 @@ void OpenFileTracker::restore_state(SnapshotReader& reader) {
   });
   follows_upgrade_ = true;
   descriptors_.restore_state(reader);
-  sizes_.restore_state(reader);
+  size_updater_.restore_state(reader);
   inherit_files();
 }
 

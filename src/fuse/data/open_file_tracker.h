@@ -59,8 +59,8 @@ class OpenFileTracker {
   void restore_counts(KernelInodeId inode, OpenCounts counts);
   // Call it after a crash, once all counts are restored.
   void recover_files();
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   Task<Result<>> prepare_open(Request& request);
@@ -70,7 +70,7 @@ class OpenFileTracker {
   [[nodiscard]] bool may_find_outdated_pages(const Request& request) const;
   [[nodiscard]] bool opens_new_immutable_file(const Request& request) const;
   // Sets KernelInode::is_immutable, unless the kernel's caches do not settle in time.
-  Task<Result<>> settle_immutable_file(KernelInodeId inode);
+  Task<Result<>> synchronize_immutable_file(KernelInodeId inode);
   [[nodiscard]] bool is_opening_copy_target(const Request& request) const;
   [[nodiscard]] bool must_wait_for_copy(const Request& request);
   Task<> wait_for_copy(const Request& request);
@@ -89,14 +89,14 @@ class OpenFileTracker {
 
   const SizeUpdater::Dependencies& services_;
   InodeTable& table_;
-  SizeUpdater& sizes_;
+  SizeUpdater& size_updater_;
   Filesystem* filesystem_ = nullptr;
   bool follows_upgrade_ = false;  // Until the next rejoin.
   DescriptorCounts descriptors_;
   ProgramGuard programs_{table_, descriptors_};
   CallerIntent intent_;
   ReplySizeGuard size_guard_;
-  SizeInflater inflater_{sizes_, descriptors_, size_guard_};
+  SizeInflater inflater_{size_updater_, descriptors_, size_guard_};
 };
 
 }  // namespace rollfs

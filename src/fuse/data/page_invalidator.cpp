@@ -233,7 +233,7 @@ Task<> PageInvalidator::wait_until_resumed() {
   }
 }
 
-void PageInvalidator::save_state(SnapshotWriter& writer) const {
+void PageInvalidator::save_state(StateWriter& writer) const {
   std::vector<KernelInodeId> inodes = queued_inodes_;
   for (const auto& [inode, invalidations] : invalidations_) {
     inodes.push_back(inode);
@@ -241,7 +241,7 @@ void PageInvalidator::save_state(SnapshotWriter& writer) const {
   writer.write(inodes);
 }
 
-void PageInvalidator::restore_state(SnapshotReader& reader) {
+void PageInvalidator::restore_state(StateReader& reader) {
   reader.read_into(queued_inodes_);
   while (background_tasks_.get_task_count() <
          std::min(queued_inodes_.size(), kMaxBackgroundTaskCount)) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/protocol/request.h"
 #include "fuse/state/shared_state.h"
 #include "runtime/worker_threads.h"
@@ -94,9 +94,9 @@ class PageInvalidator {
   // No invalidation starts or finishes while the session reads no requests: it could not wait
   // for a write-back.
   void set_suspended(bool is_suspended);
-  void save_state(SnapshotWriter& writer) const;
+  void save_state(StateWriter& writer) const;
   // Repeats the unfinished invalidations once the event loop runs.
-  void restore_state(SnapshotReader& reader);
+  void restore_state(StateReader& reader);
 
  private:
   struct Invalidations {

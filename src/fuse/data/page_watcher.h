@@ -68,8 +68,8 @@ class PageWatcher {
   [[nodiscard]] bool is_idle() const;
   // While it is suspended, no poll starts a merge.
   void set_suspended(bool is_suspended);
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   using PageNumber = uint64_t;  // Increases with each watched page.

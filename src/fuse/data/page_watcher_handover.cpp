@@ -6,7 +6,7 @@
 namespace rollfs {
 
 template <>
-inline constexpr auto kSnapshotFields<FileRange> = std::tuple(&FileRange::begin, &FileRange::end);
+inline constexpr auto kStateFields<FileRange> = std::tuple(&FileRange::begin, &FileRange::end);
 
 Task<> PageWatcher::prepare_handover() {
   return can_pass_pages_ ? finish_tasks() : release_all_files();
@@ -22,7 +22,7 @@ void PageWatcher::set_suspended(bool is_suspended) {
 }
 
 // The saved InodeTable includes the lookup counts of `files_`.
-void PageWatcher::save_state(SnapshotWriter& writer) const {
+void PageWatcher::save_state(StateWriter& writer) const {
   std::vector<const PagePipe*> pipes;
   writer.write(last_number_, tick_);
   writer.write_count(files_.size());
@@ -40,7 +40,7 @@ void PageWatcher::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void PageWatcher::restore_state(SnapshotReader& reader) {
+void PageWatcher::restore_state(StateReader& reader) {
   std::vector<std::shared_ptr<const PagePipe>> pipes;
   reader.read_into(last_number_, tick_);
   for (size_t file_count = reader.read_count(); file_count > 0; --file_count) {

@@ -27,7 +27,7 @@ PageWriter::PageWriter(EventLoop& loop, FuseChannel channel, InodeTable& table,
     : loop_(loop),
       channel_(channel),
       table_(table),
-      pages_(pages),
+      page_invalidator_(pages),
       errors_(errors),
       forget_inode_(std::move(forget_inode)),
       write_tasks_(loop) {}
@@ -41,7 +41,7 @@ void PageWriter::detach_filesystem() {
       errors_.record_unnoticed_loss(table_.get_inode(inode).id);
     }
     if (queue.withheld_reply) {
-      pages_.release_range(inode);
+      page_invalidator_.release_range(inode);
       send_reply_after_loss(inode, *queue.withheld_reply);
     }
     for (const DeferredReply& reply : std::exchange(queue.replies, {})) {
@@ -64,9 +64,9 @@ void PageWriter::send_reply_after_loss(KernelInodeId inode, const DeferredReply&
     return;
   }
   ++table_.get_inode(inode).lookup_count;
-  if (pages_.can_withhold_range(inode)) {
+  if (page_invalidator_.can_withhold_range(inode)) {
     withhold_range(inode, reply);
-    pages_.lock_withheld_range(inode);
+    page_invalidator_.lock_withheld_range(inode);
     loss_checks_.spawn(check_loss(inode, reply));
   } else {
     send_reply(reply);
@@ -78,7 +78,7 @@ Task<> PageWriter::check_loss(KernelInodeId inode, std::optional<DeferredReply> 
   co_await errors_.check_notification(table_.get_inode(inode).id);
   if (reply) {
     send_reply(*reply);
-    pages_.release_range(inode);
+    page_invalidator_.release_range(inode);
   }
   checked_inodes_.erase(inode);
   forget_inode_(inode);
@@ -91,8 +91,8 @@ void PageWriter::record_departure(KernelInodeId inode) {
 }
 
 void PageWriter::withhold_range(KernelInodeId inode, const DeferredReply& reply) {
-  pages_.withhold_range(inode,
-                        {reply.offset, round_up(reply.offset + reply.size, ::getpagesize())});
+  page_invalidator_.withhold_range(
+      inode, {reply.offset, round_up(reply.offset + reply.size, ::getpagesize())});
 }
 
 void PageWriter::queue_write_back(const Request& request, uint64_t end) {
@@ -114,7 +114,7 @@ void PageWriter::queue_write_back(const Request& request, uint64_t end) {
   }
   queue->second.replies.push_back(
       {request.header.unique, input.offset, input.size, queue->second.last_batch});
-  if (pages_.is_invalidating(inode)) {
+  if (page_invalidator_.is_invalidating(inode)) {
     send_early_replies(inode);
   }
 }
@@ -137,9 +137,9 @@ void PageWriter::send_early_replies(KernelInodeId inode) {
     return;
   }
   WriteQueue& queue = found->second;
-  if (!queue.may_withhold_reply || !pages_.can_withhold_range(inode)) {
+  if (!queue.may_withhold_reply || !page_invalidator_.can_withhold_range(inode)) {
     send_withheld_reply(inode, queue);
-  } else if (!pages_.has_unfinished_pass(inode)) {
+  } else if (!page_invalidator_.has_unfinished_pass(inode)) {
     return;
   } else if (!queue.withheld_reply && !queue.replies.empty()) {
     const DeferredReply& reply = queue.withheld_reply.emplace(queue.replies.front());
@@ -163,7 +163,7 @@ void PageWriter::send_reply(const DeferredReply& reply) {
 void PageWriter::send_withheld_reply(KernelInodeId inode, WriteQueue& queue) {
   if (const std::optional<DeferredReply> reply = std::exchange(queue.withheld_reply, {})) {
     send_reply(*reply);
-    pages_.release_range(inode);
+    page_invalidator_.release_range(inode);
   }
 }
 
@@ -241,15 +241,15 @@ Task<> PageWriter::wait_for_inode(KernelInodeId inode) {
 Task<> PageWriter::collect_pages(KernelInodeId inode, const WriteQueue& queue) {
   TimePoint deadline = loop_.get_time() + kCollectionTimeout;
   for (size_t page_count = queue.pages.size();
-       pages_.is_collecting(inode) && fits_one_commit(queue.pages.size());) {
+       page_invalidator_.is_collecting(inode) && fits_one_commit(queue.pages.size());) {
     if (std::exchange(page_count, queue.pages.size()) != queue.pages.size()) {
       deadline = loop_.get_time() + kCollectionTimeout;
     } else if (loop_.get_time() >= deadline) {
       count_probe("fuse.page_collection_timed_out");
-      pages_.stop_collecting(inode);
+      page_invalidator_.stop_collecting(inode);
       break;
     }
-    co_await pages_.wait_for_pass(loop_.get_time() + kCollectionPollInterval);
+    co_await page_invalidator_.wait_for_pass(loop_.get_time() + kCollectionPollInterval);
   }
 }
 
@@ -267,7 +267,7 @@ Task<> PageWriter::write_batches(KernelInodeId inode) {
       }
       co_await errors_.check_notification(id, /*has_failing_close=*/!queue.closes.empty());
       queue.may_withhold_reply = false;
-      co_await pages_.invalidate_pages(inode);  // They still show the lost stores.
+      co_await page_invalidator_.invalidate_pages(inode);  // They still show the lost stores.
     }
     finish_batch(inode, queue, queue.running_batch);
     co_await collect_pages(inode, queue);

@@ -101,7 +101,7 @@ class PageWriter {
   EventLoop& loop_;
   FuseChannel channel_;
   InodeTable& table_;
-  PageInvalidator& pages_;
+  PageInvalidator& page_invalidator_;
   StoreErrors& errors_;
   std::function<void(KernelInodeId)> forget_inode_;
   Filesystem* filesystem_ = nullptr;

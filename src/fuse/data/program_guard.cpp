@@ -6,8 +6,8 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kVersionSection{"fuse.program_versions", SectionKind::kCritical};
-constexpr SnapshotSection kLayoutSection{"fuse.program_layouts"};
+constexpr StateSection kVersionSection{"fuse.program_versions", SectionKind::kCritical};
+constexpr StateSection kLayoutSection{"fuse.program_layouts"};
 
 }  // namespace
 
@@ -97,7 +97,7 @@ void ProgramGuard::handle_count_change(KernelInodeId inode) {
   }
 }
 
-void ProgramGuard::save_state(SnapshotWriter& writer) const {
+void ProgramGuard::save_state(StateWriter& writer) const {
   writer.write_count(programs_.size());
   for (const auto& [inode, program] : programs_) {
     writer.write(inode, program.layout_hash, program.head_checksum, program.time_hash);
@@ -112,7 +112,7 @@ void ProgramGuard::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void ProgramGuard::restore_state(SnapshotReader& reader) {
+void ProgramGuard::restore_state(StateReader& reader) {
   reader.read_section(kVersionSection, [&] { reader.read_into(data_versions_); });
   for (size_t count = reader.read_count(); count > 0; --count) {
     Program& program = programs_[reader.read<KernelInodeId>()];

@@ -37,8 +37,8 @@ class ProgramGuard {
   // Call it when a descriptor of `inode` is opened or closed.
   void handle_count_change(KernelInodeId inode);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   void publish_state();
   void recover_state();
 

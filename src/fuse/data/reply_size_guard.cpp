@@ -58,8 +58,9 @@ ReplySizeGuard::SizeUse ReplySizeGuard::classify_reply(const Request& request, c
   }
   const bool is_refetch =
       opcode == FUSE_GETATTR && request.is_from_job(WorkerJobKind::kRefreshAttributes) &&
-      !reply.has_outdated_size && sizes_.get_state(request.header.nodeid).accepts_refetch_reply() &&
-      !sizes_.was_truncated(request.header.nodeid, request.truncation_count);
+      !reply.has_outdated_size &&
+      size_updater_.get_state(request.header.nodeid).accepts_refetch_reply() &&
+      !size_updater_.was_truncated(request.header.nodeid, request.truncation_count);
   return opcode == FUSE_SETATTR || opcode == FUSE_LINK || opcode == FUSE_CREATE || is_refetch
              ? SizeUse::kSets
              : SizeUse::kReports;
@@ -78,14 +79,14 @@ Task<Result<Attributes>> ReplySizeGuard::read_attributes(KernelInodeId inode) {
 Task<Result<>> ReplySizeGuard::start_lowering(KernelInodeId inode) {
   count_probe("fuse.size_lowered_before_reply");
   const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
-  sizes_.change_state(inode, [size](CachedSize& state) { state.lower_to(size); });
+  size_updater_.change_state(inode, [size](CachedSize& state) { state.lower_to(size); });
   co_return {};
 }
 
 Task<bool> ReplySizeGuard::wait_for_lowering(KernelInodeId inode, TimePoint deadline) {
-  return sizes_.wait_for_state(
+  return size_updater_.wait_for_state(
       inode,
-      [count = sizes_.get_state(inode).get_lowering_count()](const CachedSize& state) {
+      [count = size_updater_.get_state(inode).get_lowering_count()](const CachedSize& state) {
         return !state.is_lowering() || state.get_lowering_count() != count;
       },
       deadline);
@@ -94,31 +95,32 @@ Task<bool> ReplySizeGuard::wait_for_lowering(KernelInodeId inode, TimePoint dead
 // The holder of the directory's lock can be waiting for the lock of `inode`, and so for this reply.
 // After the timeout, CachedSize restores `size` once that caller has finished.
 Task<bool> ReplySizeGuard::wait_for_creation(KernelInodeId inode, uint64_t size) {
-  return sizes_.get_state(inode).may_creation_undo(size)
-             ? sizes_.wait_for_callers(inode, loop_.get_time() + kBlockedHolderTimeout)
+  return size_updater_.get_state(inode).may_creation_undo(size)
+             ? size_updater_.wait_for_callers(inode, loop_.get_time() + kBlockedHolderTimeout)
              : Task<bool>(true);
 }
 
 // For a request that holds the kernel's lock on `inode`.
 Task<Result<>> ReplySizeGuard::lower_under_lock(KernelInodeId inode) {
   const uint64_t size = CO_TRY(co_await read_attributes(inode)).size;
-  sizes_.change_state(inode, [size](CachedSize& state) {
+  size_updater_.change_state(inode, [size](CachedSize& state) {
     state.merge_extension();
     state.lower_to(size);
     state.allow_refetch();
   });
   co_await wait_for_lowering(inode);
-  co_await sizes_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
+  co_await size_updater_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
   co_return {};
 }
 
 bool ReplySizeGuard::blocks_size_change(const Request& request) {
   if (request.is_page_read()) {
-    return sizes_.get_state(request.header.nodeid).is_waiting_for_caller();
+    return size_updater_.get_state(request.header.nodeid).is_waiting_for_caller();
   }
   const KernelInodeId inode = find_locked_inode(request);
-  return inode != 0 && (sizes_.get_state(inode).is_lowering() ||
-                        (sizes_.get_state(inode).is_unstable() && pages_.has_pending_read(inode)));
+  return inode != 0 && (size_updater_.get_state(inode).is_lowering() ||
+                        (size_updater_.get_state(inode).is_unstable() &&
+                         page_invalidator_.has_pending_read(inode)));
 }
 
 // An UNLINK or RENAME also holds the locks of its files. Those matter only after an inflation.
@@ -145,8 +147,8 @@ std::array<KernelInodeId, 2> ReplySizeGuard::list_locked_inodes(const Request& r
 
 // The next holder of the lock can be an append. See SizeInflater.
 bool ReplySizeGuard::would_expose_inflation(KernelInodeId locked_inode) {
-  return locked_inode != 0 && sizes_.get_state(locked_inode).is_inflated() &&
-         !sizes_.get_state(locked_inode).is_unstable();
+  return locked_inode != 0 && size_updater_.get_state(locked_inode).is_inflated() &&
+         !size_updater_.get_state(locked_inode).is_unstable();
 }
 
 Task<> ReplySizeGuard::remove_inflation(const Request& request) {
@@ -175,7 +177,7 @@ bool ReplySizeGuard::needs_preparation(const Request& request, const Result<Repl
     case SizeUse::kExtends:
       return get_size_before_extension(request, *reply) > 0 ||
              extends_beyond_end(request, *reply) ||
-             sizes_.get_state(find_resized_inode(request)).has_pending_creation();
+             size_updater_.get_state(find_resized_inode(request)).has_pending_creation();
     case SizeUse::kNone:
       break;
   }
@@ -212,26 +214,26 @@ Task<bool> ReplySizeGuard::prepare_reply(Request& request, Result<Reply>& reply,
 
 // Without the worker, only the reply itself can lower the size.
 bool ReplySizeGuard::ends_below_cached_size(const Request& request, const Reply& reply) {
-  const CachedSize& state = sizes_.get_state(request.header.nodeid);
+  const CachedSize& state = size_updater_.get_state(request.header.nodeid);
   return get_total_size(reply.data) < request.get_argument<fuse_read_in>().size &&
          state.get_bounds().max > get_data_end(request, reply) && state.is_open() &&
          !state.is_unreachable();
 }
 
 Task<Result<>> ReplySizeGuard::wait_for_smaller_size(KernelInodeId inode, uint64_t end) {
-  const uint64_t request_count = sizes_.get_lock_history(inode).request_count;
+  const uint64_t request_count = size_updater_.get_lock_history(inode).request_count;
   // Without /proc, nothing may show that a write which waits for the page has extended the size.
   if (!co_await wait_for_lowering(inode, loop_.get_time() + kBlockedHolderTimeout) &&
-      sizes_.get_lock_history(inode).request_count == request_count &&
-      sizes_.get_state(inode).may_extend_beyond(end)) {
+      size_updater_.get_lock_history(inode).request_count == request_count &&
+      size_updater_.get_state(inode).may_extend_beyond(end)) {
     co_return make_error(EIO, "a write keeps the cached size above {} bytes", end);
   }
   co_return {};
 }
 
 bool ReplySizeGuard::has_later_read(const Request& request) const {
-  return pages_.has_pending_read(request.header.nodeid,
-                                 request.get_argument<fuse_read_in>().offset + 1);
+  return page_invalidator_.has_pending_read(request.header.nodeid,
+                                            request.get_argument<fuse_read_in>().offset + 1);
 }
 
 // A sendfile() that has the last page and waits for the next one reads the size only afterward
@@ -243,7 +245,7 @@ bool ReplySizeGuard::is_followed_by_locked_page(const Request& request, const Re
   const uint64_t page_size = ::getpagesize();
   return size % page_size != 0 &&
          (inflated_inodes_.contains(request.header.nodeid) ||
-          sizes_.get_state(request.header.nodeid).has_suspended_extension()) &&
+          size_updater_.get_state(request.header.nodeid).has_suspended_extension()) &&
          (request.get_argument<fuse_read_in>().size > round_up(size, page_size) ||
           has_later_read(request));
 }
@@ -252,13 +254,13 @@ Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Rep
                                                      WritablePages::Access& access) {
   const KernelInodeId inode = request.header.nodeid;
   const uint64_t end = get_data_end(request, reply);
-  if (get_total_size(reply.data) > 0 && sizes_.get_state(inode).may_zero_data(end)) {
+  if (get_total_size(reply.data) > 0 && size_updater_.get_state(inode).may_zero_data(end)) {
     count_probe("fuse.page_read_waited_for_caller");
     access.end_page_read();
-    if (!sizes_.was_truncated(inode, request.truncation_count)) {
-      co_await sizes_.raise_size(inode, end);
+    if (!size_updater_.was_truncated(inode, request.truncation_count)) {
+      co_await size_updater_.raise_size(inode, end);
     }
-    if (!co_await sizes_.wait_for_state(
+    if (!co_await size_updater_.wait_for_state(
             inode, [end](const CachedSize& state) { return !state.may_zero_data(end); },
             loop_.get_time() + kBlockedHolderTimeout)) {
       count_probe("fuse.page_read_failed_for_caller");
@@ -270,7 +272,8 @@ Task<Result<bool>> ReplySizeGuard::prepare_page_read(Request& request, const Rep
     access.end_page_read();
     CO_TRY(co_await start_lowering(inode));
     CO_TRY(co_await wait_for_smaller_size(inode, end));
-    if (sizes_.get_state(inode).is_inflated() && sizes_.get_state(inode).is_unreachable()) {
+    if (size_updater_.get_state(inode).is_inflated() &&
+        size_updater_.get_state(inode).is_unreachable()) {
       co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
     }
     co_return false;
@@ -293,7 +296,7 @@ bool ReplySizeGuard::reports_larger_size(const Request& request, const Reply& re
   if (request.header.opcode != FUSE_GETATTR) {
     return false;
   }
-  const CachedSize& state = sizes_.get_state(request.header.nodeid);
+  const CachedSize& state = size_updater_.get_state(request.header.nodeid);
   return find_attributes(reply)->size > state.get_bounds().min;
 }
 
@@ -302,7 +305,7 @@ bool ReplySizeGuard::reports_smaller_size(const Request& request, const Reply& r
     return false;
   }
   const KernelInodeId inode = request.header.nodeid;
-  const CachedSize& state = sizes_.get_state(inode);
+  const CachedSize& state = size_updater_.get_state(inode);
   const uint64_t max_size = state.get_bounds().max;
   if (max_size <= find_attributes(reply)->size || !state.is_open()) {
     return false;
@@ -319,16 +322,16 @@ bool ReplySizeGuard::reports_smaller_size(const Request& request, const Reply& r
 // size. Returns false if the reply must not wait for `size`.
 Task<bool> ReplySizeGuard::raise_for_report(const Request& request, uint64_t size) {
   const KernelInodeId inode = request.header.nodeid;
-  sizes_.change_state(inode, [size](CachedSize& state) { state.raise_to(size); });
+  size_updater_.change_state(inode, [size](CachedSize& state) { state.raise_to(size); });
   const auto is_raised = [size](const CachedSize& state) { return !state.is_raising_to(size); };
-  while (
-      !co_await sizes_.wait_for_state(inode, is_raised, loop_.get_time() + kBlockedHolderTimeout)) {
-    if (const CachedSize& state = sizes_.get_state(inode);
+  while (!co_await size_updater_.wait_for_state(inode, is_raised,
+                                                loop_.get_time() + kBlockedHolderTimeout)) {
+    if (const CachedSize& state = size_updater_.get_state(inode);
         state.has_pending_caller() && state.is_running(SizeStep::kPassLock) && !state.is_locked() &&
         !request.worker_job &&
-        !co_await call_on_worker(sizes_.get_services().threads, [thread_id = request.header.pid] {
-          return is_reading_attributes(thread_id);
-        })) {
+        !co_await call_on_worker(
+            size_updater_.get_services().threads,
+            [thread_id = request.header.pid] { return is_reading_attributes(thread_id); })) {
       count_probe("fuse.report_sent_to_lock_holder");
       co_return false;
     }
@@ -340,7 +343,7 @@ Task<bool> ReplySizeGuard::raise_for_report(const Request& request, uint64_t siz
 Task<Result<bool>> ReplySizeGuard::prepare_report(Request& request, Reply& reply) {
   const KernelInodeId inode = request.header.nodeid;
   if (reports_smaller_size(request, reply)) {
-    if (sizes_.get_state(inode).is_unreachable()) {
+    if (size_updater_.get_state(inode).is_unreachable()) {
       co_return make_error(EIO, "the daemon cannot open the file to lower its cached size");
     }
     request.has_waited_for_size = true;
@@ -349,7 +352,7 @@ Task<Result<bool>> ReplySizeGuard::prepare_report(Request& request, Reply& reply
     co_return false;
   }
   if (reports_larger_size(request, reply) &&
-      !sizes_.was_truncated(inode, request.truncation_count)) {
+      !size_updater_.was_truncated(inode, request.truncation_count)) {
     reply.has_outdated_size = true;  // The lock of the file can be revoked meanwhile.
     if (!co_await raise_for_report(request, find_attributes(reply)->size)) {
       co_return true;
@@ -374,7 +377,7 @@ bool ReplySizeGuard::can_set_size(const Request& request, const Reply& reply) {
   if (request.entry_inode != 0 && table_.get_inode(inode).lookup_count == 1) {
     return true;
   }
-  const CachedSize& state = sizes_.get_state(inode);
+  const CachedSize& state = size_updater_.get_state(inode);
   const uint64_t size = get_real_size(reply, inode);
   if (!state.can_send_size() ||
       (request.header.opcode == FUSE_CREATE && state.has_pending_creation())) {
@@ -397,7 +400,7 @@ Task<> ReplySizeGuard::prepare_setting(Request& request, Reply& reply,
                                        WritablePages::Access& access) {
   const KernelInodeId inode = get_reply_inode(request);
   reply.max_name_duration = reply.max_attribute_duration = 0s;  // Locks can be revoked meanwhile.
-  sizes_.record_parent_lock(inode, request.header.nodeid);
+  size_updater_.record_parent_lock(inode, request.header.nodeid);
   co_await wait_for_creation(inode, get_real_size(reply, inode));
   // Most extensions need no pin, since a STORE makes the size exact.
   bool needs_pin = request.header.opcode == FUSE_GETATTR;
@@ -406,19 +409,20 @@ Task<> ReplySizeGuard::prepare_setting(Request& request, Reply& reply,
       std::ignore = co_await pin_and_refresh_reply(request, reply, access);
       continue;
     }
-    if (request.header.opcode == FUSE_CREATE && sizes_.get_state(inode).has_pending_creation()) {
-      co_await sizes_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
+    if (request.header.opcode == FUSE_CREATE &&
+        size_updater_.get_state(inode).has_pending_creation()) {
+      co_await size_updater_.wait_for_callers(inode, loop_.get_time() + kCallerDelayTimeout);
     }
     if (must_change_size(request)) {
       // A refetch can be waiting for a write-back, and that for this reply.
-      co_await sizes_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
+      co_await size_updater_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
     } else if (classify_reply(request, reply) == SizeUse::kSets) {
-      co_await sizes_.raise_size(inode, get_real_size(reply, inode));
+      co_await size_updater_.raise_size(inode, get_real_size(reply, inode));
       if (request.is_truncation()) {
-        co_await sizes_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
+        co_await size_updater_.wait_for_callers(inode, loop_.get_time() + kHolderPollInterval);
       }
     }
-    co_await sizes_.wait_for_state(
+    co_await size_updater_.wait_for_state(
         inode, [](const CachedSize& state) { return !state.is_running(SizeStep::kStore); },
         loop_.get_time() + kCallerDelayTimeout);
   }
@@ -429,7 +433,7 @@ Task<Result<>> ReplySizeGuard::pin_and_refresh_reply(Request& request, Reply& re
   count_probe("fuse.reply_pinned");
   const KernelInodeId inode = get_reply_inode(request);
   CO_TRY(co_await writable_pages_.pin_for_reply(request, inode, access));
-  request.truncation_count = sizes_.get_truncation_count();
+  request.truncation_count = size_updater_.get_truncation_count();
   const Attributes current = CO_TRY(co_await read_attributes(inode));
   fuse_attr& attributes = *find_attributes(reply);
   attributes.size = current.size;
@@ -447,11 +451,12 @@ uint64_t ReplySizeGuard::get_size_before_extension(const Request& request, const
   const KernelInodeId inode = find_resized_inode(request);
   const uint64_t extended_size = get_extended_size(request, reply);
   if (request.header.opcode == FUSE_FALLOCATE) {
-    const CachedSize& state = sizes_.get_state(inode);
+    const CachedSize& state = size_updater_.get_state(inode);
     return state.has_reader() && extended_size > state.get_bounds().min ? extended_size : 0;
   }
   const uint64_t size = find_latest_size(inode).value_or(0);
-  return size > extended_size && size > sizes_.get_state(inode).get_final_min_size() ? size : 0;
+  return size > extended_size && size > size_updater_.get_state(inode).get_final_min_size() ? size
+                                                                                            : 0;
 }
 
 // True if the call has taken its offset before another node has shrunk the file.
@@ -464,7 +469,7 @@ void ReplySizeGuard::record_extension(const Request& request, const Reply& reply
   const KernelInodeId inode = find_resized_inode(request);
   const uint64_t extended_size = get_extended_size(request, reply);
   const uint64_t size = find_latest_size(inode).value_or(extended_size);
-  sizes_.change_state(inode, [&](CachedSize& state) {
+  size_updater_.change_state(inode, [&](CachedSize& state) {
     if (size < extended_size) {
       state.lower_to(size);
     }
@@ -475,16 +480,16 @@ void ReplySizeGuard::record_extension(const Request& request, const Reply& reply
 Task<> ReplySizeGuard::prepare_extension(const Request& request, const Reply& reply) {
   const KernelInodeId inode = find_resized_inode(request);
   co_await wait_for_creation(inode, get_extended_size(request, reply));
-  co_await sizes_.raise_size(inode, get_size_before_extension(request, reply));
+  co_await size_updater_.raise_size(inode, get_size_before_extension(request, reply));
   if (extends_beyond_end(request, reply)) {  // A cached last page would supply zeros.
     record_extension(request, reply);
-    co_await pages_.invalidate_pages(inode);
+    co_await page_invalidator_.invalidate_pages(inode);
   }
 }
 
 void ReplySizeGuard::correct_reply(const Request& request, Reply& reply, KernelInodeId inode) {
   if (classify_reply(request, reply) == SizeUse::kExtends) {
-    sizes_.publish_extension(request, get_extended_size(request, reply));
+    size_updater_.publish_extension(request, get_extended_size(request, reply));
   }
   fuse_attr* attributes = find_attributes(reply);
   if (attributes == nullptr || !S_ISREG(attributes->mode)) {
@@ -495,13 +500,13 @@ void ReplySizeGuard::correct_reply(const Request& request, Reply& reply, KernelI
     attributes->size = get_real_size(reply, inode);
   }
   if (find_entry(reply) != nullptr && table_.get_inode(inode).lookup_count == 1) {
-    sizes_.add_inode(inode, attributes->size);
+    size_updater_.add_inode(inode, attributes->size);
     return;
   }
   if (sets_size) {
-    sizes_.publish_caller(request, inode, attributes->size);
+    size_updater_.publish_caller(request, inode, attributes->size);
   }
-  const CachedSize& state = sizes_.get_state(inode);
+  const CachedSize& state = size_updater_.get_state(inode);
   reply.has_outdated_size |=
       !sets_size && state.is_open() && !state.is_unreachable() && !state.is_exact(attributes->size);
   reply.has_smaller_size = sets_size || attributes->size < state.get_bounds().min ||
@@ -516,12 +521,13 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
     case SizeUse::kReadsPages:
       if (const uint64_t end = get_data_end(request, reply);
           get_total_size(reply.data) < request.get_argument<fuse_read_in>().size &&
-          end < sizes_.get_state(inode).get_bounds().max) {
-        sizes_.change_state(inode, [end](CachedSize& state) { state.record_unguarded_size(end); });
+          end < size_updater_.get_state(inode).get_bounds().max) {
+        size_updater_.change_state(inode,
+                                   [end](CachedSize& state) { state.record_unguarded_size(end); });
       }
       break;
     case SizeUse::kReports:
-      sizes_.change_state(inode, [&](CachedSize& state) {
+      size_updater_.change_state(inode, [&](CachedSize& state) {
         // The kernel can have forgotten a closed inode, and then discards no LOOKUP reply.
         if (!state.is_open() || (state.is_unreachable() && !reply.has_outdated_size)) {
           state.record_unguarded_size(size);
@@ -531,11 +537,11 @@ void ReplySizeGuard::record_reply(const Request& request, const Reply& reply, Ke
       });
       break;
     case SizeUse::kSets:
-      sizes_.record_caller(request, inode, size);
+      size_updater_.record_caller(request, inode, size);
       break;
     case SizeUse::kExtends:
       if (opcode == FUSE_WRITE) {
-        LockHistory& history = sizes_.get_lock_history(inode);
+        LockHistory& history = size_updater_.get_lock_history(inode);
         history.last_write_size =
             request.ends_call ? 0 : request.get_argument<fuse_write_in>().size;
         history.last_write_thread_id = request.header.pid;
@@ -562,11 +568,11 @@ Task<> ReplySizeGuard::hold_pin(WritablePages::ReplyPin pin, bool is_hole_punch)
   // A reply just before the timeout leaves the caller no time to run.
   for (bool has_read = false, had_read = true; has_read || had_read;) {
     const TimePoint deadline = loop_.get_time() + kPinTimeout;
-    if (co_await (is_hole_punch ? sizes_.wait_for_locked_call(inode, deadline)
-                                : sizes_.wait_for_callers(inode, deadline))) {
+    if (co_await (is_hole_punch ? size_updater_.wait_for_locked_call(inode, deadline)
+                                : size_updater_.wait_for_callers(inode, deadline))) {
       co_return;
     }
-    had_read = std::exchange(has_read, pages_.has_pending_read(inode));
+    had_read = std::exchange(has_read, page_invalidator_.has_pending_read(inode));
   }
   count_probe("fuse.reply_pin_expired");
 }

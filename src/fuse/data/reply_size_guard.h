@@ -14,8 +14,8 @@ class ReplySizeGuard {
   ReplySizeGuard(SizeUpdater& sizes, WritablePages& writable_pages)
       : loop_(sizes.get_services().loop),
         table_(sizes.get_services().table),
-        pages_(sizes.get_services().pages),
-        sizes_(sizes),
+        page_invalidator_(sizes.get_services().pages),
+        size_updater_(sizes),
         writable_pages_(writable_pages),
         tasks_(loop_) {}
 
@@ -87,8 +87,8 @@ class ReplySizeGuard {
 
   EventLoop& loop_;
   InodeTable& table_;
-  PageInvalidator& pages_;
-  SizeUpdater& sizes_;
+  PageInvalidator& page_invalidator_;
+  SizeUpdater& size_updater_;
   WritablePages& writable_pages_;
   Filesystem* filesystem_ = nullptr;
   std::set<KernelInodeId> inflated_inodes_;

@@ -25,7 +25,7 @@ void SizeInflater::handle_lease_expiry() {
   std::erase_if(inodes, [&](KernelInodeId inode) {
     const KernelInode& file = services_.table.get_inode(inode);
     return filesystem != nullptr && file.names.empty() && filesystem->is_private_file(file.id) &&
-           !sizes_.get_state(inode).is_inflated();
+           !size_updater_.get_state(inode).is_inflated();
   });
   tasks_.spawn_inline(inflate_sizes(std::move(inodes)));
 }
@@ -34,7 +34,7 @@ void SizeInflater::handle_lease_renewal() {
   tasks_.cancel_all();
   deflation_queue_.clear();
   for (const auto& [inode, increment] : increments_) {
-    sizes_.change_state(inode, [](CachedSize& state) { state.set_inflation(false); });
+    size_updater_.change_state(inode, [](CachedSize& state) { state.set_inflation(false); });
     deflation_queue_.push_back(inode);
   }
   std::ranges::partition(deflation_queue_,
@@ -50,9 +50,9 @@ Task<> SizeInflater::deflate_sizes() {
     const KernelInodeId inode = deflation_queue_.back();
     deflation_queue_.pop_back();
     if (increments_.contains(inode)) {
-      sizes_.change_state(inode, [](CachedSize& state) { state.lower_to(kMaxFileSize); });
-      co_await sizes_.wait_for_state(inode, std::not_fn(&CachedSize::is_lowering),
-                                     services_.loop.get_time() + kLockTimeout);
+      size_updater_.change_state(inode, [](CachedSize& state) { state.lower_to(kMaxFileSize); });
+      co_await size_updater_.wait_for_state(inode, std::not_fn(&CachedSize::is_lowering),
+                                            services_.loop.get_time() + kLockTimeout);
     }
   }
 }
@@ -100,28 +100,30 @@ Task<> SizeInflater::inflate_sizes(std::vector<KernelInodeId> inodes) {
 Task<Result<>> SizeInflater::inflate_size(KernelInodeId inode,
                                           std::shared_ptr<WorkerJob> lock_holder,
                                           TimePoint deadline) {
-  const auto is_locked = [&] { return sizes_.get_state(inode).is_locked(); };
+  const auto is_locked = [&] { return size_updater_.get_state(inode).is_locked(); };
   while (lock_holder && !lock_holder->is_finished() && !is_locked() &&
          services_.loop.get_time() < deadline) {
-    co_await sizes_.wait_for_state(inode, &CachedSize::is_locked,
-                                   services_.loop.get_time() + kLockPollInterval);
+    co_await size_updater_.wait_for_state(inode, &CachedSize::is_locked,
+                                          services_.loop.get_time() + kLockPollInterval);
   }
   if (!is_locked()) {
-    co_await sizes_.wait_for_locked_call(inode, deadline);  // An lseek() can have yet to read it.
+    co_await size_updater_.wait_for_locked_call(inode,
+                                                deadline);  // An lseek() can have yet to read it.
   }
-  if (!sizes_.get_state(inode).has_reader() || services_.table.get_inode(inode).is_immutable) {
+  if (!size_updater_.get_state(inode).has_reader() ||
+      services_.table.get_inode(inode).is_immutable) {
     co_return {};
   }
   count_probe("fuse.size_inflated");
-  const uint64_t size = sizes_.get_state(inode).get_final_min_size();
+  const uint64_t size = size_updater_.get_state(inode).get_final_min_size();
   uint64_t& increment = increments_.try_emplace(inode, CachedSize::kMinInflatedSize).first->second;
   if (size <= kMaxFileSize) {
     increment = CachedSize::inflate_size(size) - size;
   }
   services_.table.get_inode(inode).metadata.attributes.record_discarded_reply();
   guard_.record_inflation(inode);
-  sizes_.change_state(inode, [](CachedSize& state) { state.set_inflation(true); });
-  co_await sizes_.wait_for_state(
+  size_updater_.change_state(inode, [](CachedSize& state) { state.set_inflation(true); });
+  co_await size_updater_.wait_for_state(
       inode, [](const CachedSize& state) { return !state.is_running(SizeStep::kStore); });
   co_return {};
 }
@@ -136,7 +138,7 @@ void SizeInflater::correct_lock_range(KernelInodeId inode, fuse_file_lock& range
 }
 
 // Only release 1.2.1 uses the three constant fields.
-void SizeInflater::save_state(SnapshotWriter& writer) const {
+void SizeInflater::save_state(StateWriter& writer) const {
   std::set<KernelInodeId> inodes = appended_inodes_;
   for (const auto& [inode, increment] : increments_) {
     inodes.insert(inode);
@@ -149,7 +151,7 @@ void SizeInflater::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void SizeInflater::restore_state(SnapshotReader& reader) {
+void SizeInflater::restore_state(StateReader& reader) {
   std::ignore = reader.read<bool>();
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto inode = reader.read<KernelInodeId>();
@@ -185,7 +187,8 @@ void SizeInflater::assume_supervisor_inflation() {
 void SizeInflater::assume_inflated_size(KernelInodeId inode, uint64_t size) {
   increments_[inode] = CachedSize::inflate_size(size) - size;
   guard_.record_inflation(inode);
-  sizes_.change_state(inode, [](CachedSize& state) { state.record_unguarded_size(INT64_MAX); });
+  size_updater_.change_state(inode,
+                             [](CachedSize& state) { state.record_unguarded_size(INT64_MAX); });
 }
 
 }  // namespace rollfs

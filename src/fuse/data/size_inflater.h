@@ -21,7 +21,7 @@ class SizeInflater {
 
   SizeInflater(SizeUpdater& sizes, const DescriptorCounts& descriptors, ReplySizeGuard& guard)
       : services_(sizes.get_services()),
-        sizes_(sizes),
+        size_updater_(sizes),
         descriptors_(descriptors),
         guard_(guard),
         tasks_(services_.loop) {}
@@ -43,8 +43,8 @@ class SizeInflater {
   // Removes the inflation from a range that the kernel has computed for SEEK_END.
   void correct_lock_range(KernelInodeId inode, fuse_file_lock& range) const;
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   // Call it after a crash, before which any size can have been inflated.
   void recover_files();
 
@@ -57,7 +57,7 @@ class SizeInflater {
   void assume_inflated_size(KernelInodeId inode, uint64_t size = 0);
 
   const SizeUpdater::Dependencies& services_;
-  SizeUpdater& sizes_;
+  SizeUpdater& size_updater_;
   const DescriptorCounts& descriptors_;
   ReplySizeGuard& guard_;
   std::set<KernelInodeId> appended_inodes_;

@@ -18,7 +18,7 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kForceTimeout = 200ms;
 // After this long, a caller that blocks a goal is suspected of waiting for a page.
 constexpr Duration kBlockedCallerTimeout = 1s;
-constexpr SnapshotSection kHistorySection{"fuse.write_histories"};
+constexpr StateSection kHistorySection{"fuse.write_histories"};
 
 std::optional<uint64_t> get_cached_size(const WorkerResult& result) {
   return result.error_code == 0 ? std::optional(result.cached.size) : std::nullopt;
@@ -233,7 +233,7 @@ void SizeUpdater::publish_size(KernelInodeId inode, File& file, std::optional<ui
   }
 }
 
-void SizeUpdater::save_state(SnapshotWriter& writer) const {
+void SizeUpdater::save_state(StateWriter& writer) const {
   std::map<KernelInodeId, WriteHistory> histories;
   for (const auto& [inode, file] : files_) {
     if (file.size.has_writer()) {
@@ -243,7 +243,7 @@ void SizeUpdater::save_state(SnapshotWriter& writer) const {
   writer.write_section(kHistorySection, [&] { writer.write(histories); });
 }
 
-void SizeUpdater::restore_state(SnapshotReader& reader) {
+void SizeUpdater::restore_state(StateReader& reader) {
   reader.read_section(kHistorySection, [&] {
     for (const auto& [inode, history] : reader.read<std::map<KernelInodeId, WriteHistory>>()) {
       inherit_history(inode, history);

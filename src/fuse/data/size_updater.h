@@ -71,8 +71,8 @@ class SizeUpdater {
   // Call it before a reply to `request` is sent that extends the size to `size`.
   void publish_extension(const Request& request, uint64_t size);
   // These pass on the WriteHistory of each file with a writable descriptor.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   void publish_state();
   // Also takes over the callers that a crashed daemon has published.
   void recover_state();

@@ -157,10 +157,10 @@ Task<std::optional<uint64_t>> SplitCalls::find_call_size(InodeId id, const Reque
   if (is_single_buffer_call(try_read_blocked_system_call(part.thread_id), part.size)) {
     co_return part.size;
   }
-  const LockHistory history = sizes_.get_lock_history(request.header.nodeid);
+  const LockHistory history = size_updater_.get_lock_history(request.header.nodeid);
   const auto direction = is_write(request) ? TransferDirection::kWrite : TransferDirection::kRead;
   std::vector<FileTransfer> transfers = co_await call_on_worker(
-      sizes_.get_services().threads, std::bind_front(list_file_transfers, part, direction));
+      size_updater_.get_services().threads, std::bind_front(list_file_transfers, part, direction));
   std::erase_if(transfers, [&](const FileTransfer& transfer) {
     const bool is_append =
         is_write(request) &&

@@ -14,7 +14,7 @@ class SplitCalls {
   SplitCalls(SizeUpdater& sizes, WritablePages& writable_pages, dev_t device_number,
              std::function<bool()> has_lease)
       : loop_(sizes.get_services().loop),
-        sizes_(sizes),
+        size_updater_(sizes),
         writable_pages_(writable_pages),
         device_number_(device_number),
         has_lease_(std::move(has_lease)) {}
@@ -57,7 +57,7 @@ class SplitCalls {
   Task<> expire_calls();
 
   EventLoop& loop_;
-  SizeUpdater& sizes_;
+  SizeUpdater& size_updater_;
   WritablePages& writable_pages_;
   dev_t device_number_;
   std::function<bool()> has_lease_;

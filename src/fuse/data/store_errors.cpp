@@ -9,10 +9,10 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
-constexpr SnapshotSection kUnreportedLossSection{"fuse.unreported_losses", SectionKind::kCritical};
-constexpr SnapshotSection kSharedLossSection{.tag = "fuse.shared_losses"};
-constexpr SnapshotSection kMappingInodeSection{.tag = "fuse.inodes_with_lost_mappings"};
+constexpr StateSection kStoreInodeSection{.tag = "fuse.inodes_with_lost_stores"};
+constexpr StateSection kUnreportedLossSection{"fuse.unreported_losses", SectionKind::kCritical};
+constexpr StateSection kSharedLossSection{.tag = "fuse.shared_losses"};
+constexpr StateSection kMappingInodeSection{.tag = "fuse.inodes_with_lost_mappings"};
 // In the value of EntryKind::kUnreportedLoss.
 constexpr uint64_t kIncludesDataFlag = 1U << 31U;
 constexpr uint64_t kSharedFlag = 1U << 30U;
@@ -252,7 +252,7 @@ std::vector<StoreErrors::LostDescendant> StoreErrors::list_lost_descendants(
   return descendants;
 }
 
-void StoreErrors::save_state(SnapshotWriter& writer) const {
+void StoreErrors::save_state(StateWriter& writer) const {
   writer.write(losses_);
   writer.write_section(kStoreInodeSection, [&] { writer.write(inodes_with_lost_stores_); });
   if (has_lost_stores()) {
@@ -264,7 +264,7 @@ void StoreErrors::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void StoreErrors::restore_state(SnapshotReader& reader) {
+void StoreErrors::restore_state(StateReader& reader) {
   reader.read_into(losses_);
   reader.read_section(kStoreInodeSection, [&] { reader.read_into(inodes_with_lost_stores_); });
   for (const KernelInodeId inode : inodes_with_lost_stores_) {

@@ -127,8 +127,8 @@ class StoreErrors {
   // Returns the files that fail check_publication(), and that the kernel knows below `directory`.
   [[nodiscard]] std::vector<LostDescendant> list_lost_descendants(InodeId directory) const;
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   // These write and read the RecoveryRecord of the table.
   void publish_state();
   void recover_state();
@@ -142,7 +142,7 @@ class StoreErrors {
     uint32_t handle_limit = 0;  // The descriptors with a lower serial number were open.
     std::set<uint32_t> notified_handles;
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&Loss::error_code, &Loss::handle_limit, &Loss::notified_handles);
     }
   };
@@ -151,7 +151,7 @@ class StoreErrors {
     int error_code = 0;
     bool includes_data = false;
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&UnreportedLoss::error_code, &UnreportedLoss::includes_data);
     }
   };

@@ -14,7 +14,7 @@ struct WriteHistory {
   std::optional<uint32_t> last_write_size;  // An upper bound. See LockHistory.
 
   bool operator==(const WriteHistory&) const = default;
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&WriteHistory::append_offsets, &WriteHistory::last_write_size);
   }
 };

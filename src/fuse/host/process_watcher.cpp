@@ -94,7 +94,7 @@ std::optional<pid_t> ProcessWatcher::take_exited_process() {
   return process_id;
 }
 
-void ProcessWatcher::save_state(SnapshotWriter& writer) const {
+void ProcessWatcher::save_state(StateWriter& writer) const {
   writer.write_count(processes_.size());
   for (const auto& [process_id, process] : processes_) {
     writer.write(process_id);
@@ -102,7 +102,7 @@ void ProcessWatcher::save_state(SnapshotWriter& writer) const {
   }
 }
 
-Result<> ProcessWatcher::restore_state(SnapshotReader& reader) {
+Result<> ProcessWatcher::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto process_id = reader.read<pid_t>();
     FileDescriptor process = reader.read_descriptor();

@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "runtime/reactor.h"
 
 namespace rollfs {
@@ -36,8 +36,8 @@ class ProcessWatcher {
   Suspension wait_for_exit() { return watch_->readable.wait(); }
 
   // Passes the process descriptors, because the identifier of a process that exits can be reused.
-  void save_state(SnapshotWriter& writer) const;
-  Result<> restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  Result<> restore_state(StateReader& reader);
 
  private:
   ProcessWatcher(FileDescriptor epoll, std::unique_ptr<DescriptorWatch> watch)

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fs/filesystem.h"
 
 namespace rollfs {
@@ -14,31 +14,31 @@ inline constexpr auto kLastEnumerator<WorkerJobKind> = WorkerJobKind::kWakeFutex
 template <>
 inline constexpr auto kLastEnumerator<JobStage> = JobStage::kFinished;
 template <>
-inline constexpr auto kSnapshotFields<WorkerJobKey> =
+inline constexpr auto kStateFields<WorkerJobKey> =
     std::tuple(&WorkerJobKey::kind, &WorkerJobKey::inode, &WorkerJobKey::entry_inode);
 template <>
-inline constexpr auto kSnapshotFields<WorkerTarget> = std::tuple(
+inline constexpr auto kStateFields<WorkerTarget> = std::tuple(
     &WorkerTarget::node_id, &WorkerTarget::id, &WorkerTarget::path, &WorkerTarget::is_open);
 template <>
-inline constexpr auto kSnapshotFields<PathElement> =
+inline constexpr auto kStateFields<PathElement> =
     std::tuple(&PathElement::parent_number, &PathElement::name);
 template <>
-inline constexpr auto kSnapshotFields<FileRange> = std::tuple(&FileRange::begin, &FileRange::end);
+inline constexpr auto kStateFields<FileRange> = std::tuple(&FileRange::begin, &FileRange::end);
 template <>
-inline constexpr auto kSnapshotFields<FutexWait> =
+inline constexpr auto kStateFields<FutexWait> =
     std::tuple(&FutexWait::file_offset, &FutexWait::expected_value);
 template <>
-inline constexpr auto kSnapshotFields<WorkerArguments> = std::tuple(
+inline constexpr auto kStateFields<WorkerArguments> = std::tuple(
     &WorkerArguments::path, &WorkerArguments::ranges, &WorkerArguments::offsets,
     &WorkerArguments::waits, &WorkerArguments::may_walk_path, &WorkerArguments::min_dirty_size);
 template <>
-inline constexpr auto kSnapshotFields<Permissions> =
+inline constexpr auto kStateFields<Permissions> =
     std::tuple(&Permissions::mode, &Permissions::user_id, &Permissions::group_id);
 template <>
-inline constexpr auto kSnapshotFields<KernelAttributes> = std::tuple(
+inline constexpr auto kStateFields<KernelAttributes> = std::tuple(
     &KernelAttributes::permissions, &KernelAttributes::link_count, &KernelAttributes::size);
 template <>
-inline constexpr auto kSnapshotFields<WorkerResult> =
+inline constexpr auto kStateFields<WorkerResult> =
     std::tuple(&WorkerResult::error_code, &WorkerResult::fetched, &WorkerResult::cached,
                &WorkerResult::dirty_offsets);
 
@@ -55,9 +55,9 @@ static_assert(sizeof(DescriptorControl) == CMSG_SPACE(sizeof(int)));
 
 // `descriptor` may be -1.
 Result<> send_values(int socket, int descriptor, const auto&... values) {
-  SnapshotWriter writer(kFirstSectionedFormat);
+  StateWriter writer(kFirstSectionedFormat);
   writer.write(values...);
-  Bytes bytes = TRY(writer.take_snapshot()).bytes;
+  Bytes bytes = TRY(writer.take_state()).bytes;
   iovec data{bytes.data(), bytes.size()};
   DescriptorControl control{.descriptor = descriptor};
   const msghdr message{.msg_iov = &data,
@@ -87,7 +87,7 @@ Result<FileDescriptor> receive_values(int socket, auto&... values) {
     return make_error(EPIPE);
   }
   FileDescriptor descriptor(control.descriptor);
-  SnapshotReader reader(kFirstSectionedFormat, {.bytes = std::move(bytes)});
+  StateReader reader(kFirstSectionedFormat, {.bytes = std::move(bytes)});
   reader.read_into(values...);
   TRY(reader.check_complete());
   return descriptor;

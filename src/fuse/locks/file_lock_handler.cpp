@@ -143,7 +143,7 @@ void FileLockHandler::suspend() {
   manager_ = nullptr;
 }
 
-void FileLockHandler::save_state(SnapshotWriter& writer) const {
+void FileLockHandler::save_state(StateWriter& writer) const {
   writer.write_count(owners_.size());
   for (const auto& [key, file_handle] : owners_) {
     writer.write(key.inode, key.kind == FileLockKind::kFlock, key.owner, file_handle);
@@ -156,7 +156,7 @@ void FileLockHandler::save_state(SnapshotWriter& writer) const {
   writer.write_count(0);
 }
 
-Result<> FileLockHandler::restore_state(SnapshotReader& reader) {
+Result<> FileLockHandler::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     const OwnerKey key{reader.read<KernelInodeId>(),
                        reader.read<bool>() ? FileLockKind::kFlock : FileLockKind::kFcntl,

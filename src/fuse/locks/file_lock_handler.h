@@ -44,8 +44,8 @@ class FileLockHandler {
   // attach_manager(). The locks stay held, so no owner may be released meanwhile.
   void suspend();
   // The handler is suspended before save_state() and after restore_state().
-  void save_state(SnapshotWriter& writer) const;
-  Result<> restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  Result<> restore_state(StateReader& reader);
   // Writes the held locks to the RecoveryRecord of the table. The handler is suspended or new.
   void publish_state();
   // Treats the locks in that record as lost.

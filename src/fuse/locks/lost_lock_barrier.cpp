@@ -22,8 +22,8 @@ inline constexpr auto kLastEnumerator<ProcessClassification> = ProcessClassifica
 
 namespace {
 
-constexpr SnapshotSection kUnscannedSection{"fuse.lost_lock_suspects"};
-constexpr SnapshotSection kLineageSection{"fuse.process_lineage"};
+constexpr StateSection kUnscannedSection{"fuse.lost_lock_suspects"};
+constexpr StateSection kLineageSection{"fuse.process_lineage"};
 
 // Reading the mappings of a process can wait for its mmap(), and that for a page READ. So the READ
 // fails after this time, and the kernel repeats it.
@@ -473,7 +473,7 @@ void LostLockBarrier::apply_fork(pid_t child_id, pid_t parent_id) {
   }
 }
 
-void LostLockBarrier::save_state(SnapshotWriter& writer) const {
+void LostLockBarrier::save_state(StateWriter& writer) const {
   std::map<pid_t, ProcessClassification> classifications;
   for (const pid_t process_id : denied_processes_) {
     classifications[process_id] = ProcessClassification::kDenied;
@@ -489,7 +489,7 @@ void LostLockBarrier::save_state(SnapshotWriter& writer) const {
   }
 }
 
-Result<> LostLockBarrier::restore_state(SnapshotReader& reader) {
+Result<> LostLockBarrier::restore_state(StateReader& reader) {
   std::map<pid_t, ProcessClassification> classifications;
   reader.read_into(descriptions_, classifications);
   for (const auto& [inode, file_handle] : descriptions_) {

@@ -55,8 +55,8 @@ class LostLockBarrier {
 
   // Call before save_state() too, since a successor can lack the unread events.
   void apply_process_events();
-  void save_state(SnapshotWriter& writer) const;
-  Result<> restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  Result<> restore_state(StateReader& reader);
   // These write and read the RecoveryRecord of the table.
   void publish_state();
   void recover_state();

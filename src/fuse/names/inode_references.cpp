@@ -30,7 +30,7 @@ void InodeReferences::mark_referenced(InodeId id) {
 void InodeReferences::mark_freed(InodeId id) {
   const KernelInodeId inode = table_.find_inode(id);
   table_.mark_freed(inode);
-  names_.release_inode(inode);
+  name_invalidator_.release_inode(inode);
 }
 
 void InodeReferences::detach_filesystem(const std::vector<InodeId>& lost_files) {

@@ -14,7 +14,10 @@ class InodeReferences : private KnownInodes {
   // `handle_erasure` is called after an inode has been erased from `table`.
   InodeReferences(EventLoop& loop, InodeTable& table, NameInvalidator& names,
                   std::function<void(KernelInodeId)> handle_erasure)
-      : loop_(loop), table_(table), names_(names), handle_erasure_(std::move(handle_erasure)) {}
+      : loop_(loop),
+        table_(table),
+        name_invalidator_(names),
+        handle_erasure_(std::move(handle_erasure)) {}
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
   // Takes the references in a filesystem that has none. See ReferenceRestorer.
@@ -38,7 +41,7 @@ class InodeReferences : private KnownInodes {
 
   EventLoop& loop_;
   InodeTable& table_;
-  NameInvalidator& names_;
+  NameInvalidator& name_invalidator_;
   std::function<void(KernelInodeId)> handle_erasure_;
   Filesystem* filesystem_ = nullptr;
   std::optional<ReferenceRestorer> restorer_;

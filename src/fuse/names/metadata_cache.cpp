@@ -72,8 +72,8 @@ KernelMetadataCache::KernelMetadataCache(EventLoop& loop, FuseChannel channel,
       pause_guard_(std::move(pause_guard)),
       replies_(loop, channel, workers,
                [this](const TrackedReply& reply) { record_processed_reply(reply); }),
-      names_(loop, channel, workers, table, replies_,
-             [this](KernelInodeId inode) { invalidate_attributes(inode); }),
+      name_revoker_(loop, channel, workers, table, replies_,
+                    [this](KernelInodeId inode) { invalidate_attributes(inode); }),
       pins_(loop, channel, workers, table,
             [this](KernelInodeId inode) { invalidate_attributes(inode); }),
       late_revocations_(loop) {}
@@ -85,12 +85,12 @@ Task<> KernelMetadataCache::wait_until_unblocked(const Request& request) {
   }
   const KernelInodeId directory = request.header.nodeid;
   if (!request.worker_job) {
-    co_await names_.wait_until_unblocked(directory);
+    co_await name_revoker_.wait_until_unblocked(directory);
     co_await pins_.wait_until_unblocked(request, phase);
     co_return;
   }
   // The holder of that lock can be waiting for the job.
-  while (names_.is_blocked(directory) && may_resume_timeout(directory)) {
+  while (name_revoker_.is_blocked(directory) && may_resume_timeout(directory)) {
     co_await sleep_for(loop_, kUnblockingPollInterval);
   }
 }
@@ -303,7 +303,7 @@ void KernelMetadataCache::choose_timeouts(const Request& request, Reply& reply,
       tracked.name_backing = NameBacking::kParent;
     }
     tracked.send_time = loop_.get_time();
-    if (tracked.inode == 0 && names_.try_add_absent_name(tracked.name)) {
+    if (tracked.inode == 0 && name_revoker_.try_add_absent_name(tracked.name)) {
       tracked.name_timeout = kAbsentNameTimeout;
     }
   }
@@ -337,7 +337,7 @@ void KernelMetadataCache::record_processed_reply(const TrackedReply& reply) {
     cache_expiry_ = std::max(cache_expiry_, get_kernel_expiry(now, timeout));
   }
   if (reply.name_timeout > 0s) {
-    names_.record_cached_name(reply);
+    name_revoker_.record_cached_name(reply);
   }
 }
 
@@ -387,7 +387,8 @@ void KernelMetadataCache::revoke_changed_names(const Request& request) {
   switch (request.header.opcode) {
     case FUSE_RENAME:
     case FUSE_RENAME2:
-      names_.revoke_names_now(request.get_argument<fuse_rename_in>().newdir, NameBacking::kParent);
+      name_revoker_.revoke_names_now(request.get_argument<fuse_rename_in>().newdir,
+                                     NameBacking::kParent);
       [[fallthrough]];
     case FUSE_CREATE:
     case FUSE_MKNOD:
@@ -395,7 +396,7 @@ void KernelMetadataCache::revoke_changed_names(const Request& request) {
     case FUSE_SYMLINK:
     case FUSE_LINK:
     case FUSE_UNLINK:
-      names_.revoke_names_now(request.header.nodeid, NameBacking::kParent);
+      name_revoker_.revoke_names_now(request.header.nodeid, NameBacking::kParent);
       break;
     default:
       break;
@@ -453,7 +454,7 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
       // A listing can wait for a LOOKUP that waits for this lock. No path reaches the file instead.
       count_probe("fuse.listing_overtaken");
       for (const TrackedReply& listing : replies) {
-        names_.revoke_names_now(listing.name.parent, NameBacking::kParent);
+        name_revoker_.revoke_names_now(listing.name.parent, NameBacking::kParent);
       }
       co_return;
     }
@@ -465,8 +466,8 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
 
 Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_changing_directories) {
   const KernelInodeId inode = table_.find_inode(id);
-  names_.record_remote_removal(inode);
-  if (!names_.has_cached_names(inode, NameBacking::kInode)) {
+  name_revoker_.record_remote_removal(inode);
+  if (!name_revoker_.has_cached_names(inode, NameBacking::kInode)) {
     co_return;
   }
   if (!table_.get_inode(inode).is_directory) {
@@ -474,24 +475,25 @@ Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_cha
     policy_.record_new_file_revocation(loop_.get_time());
     is_changing_directories = nullptr;  // Any call can wait for the lock of a file.
   }
-  co_await names_.revoke_names(inode, NameBacking::kInode, std::move(is_changing_directories));
+  co_await name_revoker_.revoke_names(inode, NameBacking::kInode,
+                                      std::move(is_changing_directories));
 }
 
 Task<> KernelMetadataCache::revoke_entries(InodeId directory) {
   const KernelInodeId inode = table_.find_inode(directory);
   if (table_.get_inode(inode).is_directory) {
     EntryCachePolicy::record_remote_change(get_usage(inode), loop_.get_time());
-    names_.record_remote_change(inode);
+    name_revoker_.record_remote_change(inode);
   }
-  if (names_.has_cached_names(inode, NameBacking::kParent)) {
+  if (name_revoker_.has_cached_names(inode, NameBacking::kParent)) {
     count_probe("fuse.lookups_revoked");
     EntryCachePolicy::record_lookup_revocation(get_usage(inode));
-    co_await names_.revoke_names(inode, NameBacking::kParent);
+    co_await name_revoker_.revoke_names(inode, NameBacking::kParent);
   }
 }
 
 void KernelMetadataCache::revoke_all() {
-  names_.revoke_all_names();
+  name_revoker_.revoke_all_names();
   for (KernelInodeId inode = FUSE_ROOT_ID; inode < table_.get_id_limit(); ++inode) {
     invalidate_attributes(inode);
     if (!list_entry_replies(inode).empty()) {
@@ -501,7 +503,7 @@ void KernelMetadataCache::revoke_all() {
 }
 
 void KernelMetadataCache::stop() {
-  names_.cancel_revocations();
+  name_revoker_.cancel_revocations();
   late_revocations_.cancel_all();
 }
 
@@ -516,8 +518,8 @@ Task<> KernelMetadataCache::restrict_caching() {
   std::vector<TrackedReply> replies = replies_.list_replies();
   std::erase_if(replies, [](const TrackedReply& reply) { return reply.opcode == FUSE_GETATTR; });
   co_await replies_.wait_until_processed(std::move(replies));
-  co_await names_.revoke_absent_names();
-  co_await sleep_until(names_.get_latest_expiry());
+  co_await name_revoker_.revoke_absent_names();
+  co_await sleep_until(name_revoker_.get_latest_expiry());
 }
 
 void KernelMetadataCache::inherit_replies() {

@@ -21,10 +21,10 @@ class KernelMetadataCache {
   KernelMetadataCache(EventLoop& loop, FuseChannel channel, WorkerThreads& workers,
                       InodeTable& table, std::unique_ptr<PauseGuard> pause_guard);
 
-  NameRevoker& get_name_revoker() { return names_; }
-  [[nodiscard]] const NameRevoker& get_name_revoker() const { return names_; }
+  NameRevoker& get_name_revoker() { return name_revoker_; }
+  [[nodiscard]] const NameRevoker& get_name_revoker() const { return name_revoker_; }
   NamePins& get_name_pins() { return pins_; }
-  void enable_name_expiry() { names_.enable_expiry(); }
+  void enable_name_expiry() { name_revoker_.enable_expiry(); }
 
   // See EntryCachePolicy. `age` is the result of Operations::get_entries_age().
   void record_scratch_file(KernelInodeId parent, bool was_looked_up);
@@ -88,7 +88,7 @@ class KernelMetadataCache {
  private:
   MetadataState& get_state(KernelInodeId inode) { return table_.get_inode(inode).metadata; }
   [[nodiscard]] bool is_blocked(KernelInodeId directory) const {
-    return names_.is_blocked(directory) || pins_.is_blocked(directory);
+    return name_revoker_.is_blocked(directory) || pins_.is_blocked(directory);
   }
   DirectoryUsage& get_usage(KernelInodeId directory);
 
@@ -114,7 +114,7 @@ class KernelMetadataCache {
   std::unique_ptr<PauseGuard> pause_guard_;
   EntryCachePolicy policy_;
   ReplyTracker replies_;
-  NameRevoker names_;
+  NameRevoker name_revoker_;
   NamePins pins_;
   bool is_restricted_ = false;
   TimePoint latest_timeout_start_;  // Of the reply that is being sent.

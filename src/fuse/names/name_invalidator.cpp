@@ -267,7 +267,7 @@ Task<> NameInvalidator::invalidate_batch(BatchList::iterator batch,
   running_batches_.erase(batch);
 }
 
-void NameInvalidator::save_state(SnapshotWriter& writer) const {
+void NameInvalidator::save_state(StateWriter& writer) const {
   *std::exchange(are_ids_reserved_, std::make_shared<std::atomic<bool>>(true)) = false;
   std::vector<KernelInodeId> inodes = list_named_inodes(queued_inodes_);
   for (const std::vector<QueuedInode>& batch : released_inodes_) {
@@ -276,7 +276,7 @@ void NameInvalidator::save_state(SnapshotWriter& writer) const {
   writer.write(inodes, running_batches_);
 }
 
-void NameInvalidator::restore_state(SnapshotReader& reader) {
+void NameInvalidator::restore_state(StateReader& reader) {
   for (const KernelInodeId inode : reader.read<std::vector<KernelInodeId>>()) {
     if (reader.require(inode < table_.get_id_limit(), "a released inode is unknown")) {
       queued_inodes_.push_back(

@@ -47,9 +47,9 @@ class NameInvalidator {
   // Starts no further job.
   void stop();
 
-  void save_state(SnapshotWriter& writer) const;
+  void save_state(StateWriter& writer) const;
   // Repeats the unfinished work of release_inode() once the event loop runs.
-  void restore_state(SnapshotReader& reader);
+  void restore_state(StateReader& reader);
 
  private:
   using BatchList = std::list<std::vector<Name>>;

@@ -23,8 +23,8 @@ class NameRevoker {
 
   // Without FUSE_EXPIRE_ONLY, each name keeps its timeout to the end.
   void enable_expiry() { can_expire_ = true; }
-  void save_state(SnapshotWriter& writer) const { writer.write(can_expire_); }
-  void restore_state(SnapshotReader& reader) { reader.read_into(can_expire_); }
+  void save_state(StateWriter& writer) const { writer.write(can_expire_); }
+  void restore_state(StateReader& reader) { reader.read_into(can_expire_); }
 
   // Call before the reply that reports `name` as absent. True if it may get kAbsentNameTimeout.
   bool try_add_absent_name(NameView name);

@@ -10,7 +10,7 @@ namespace {
 
 using enum WorkerJobKind;
 
-constexpr SnapshotSection kRefreshSection{"fuse.permission_refresh"};
+constexpr StateSection kRefreshSection{"fuse.permission_refresh"};
 constexpr int kDiscardCountBeforeForcing = 2;
 // Not counting those during a request that holds the kernel's lock on the inode.
 constexpr int kMaxDiscardCount = 5000;
@@ -246,13 +246,13 @@ void PermissionSynchronizer::resume_refresh(Filesystem& filesystem) {
   }
 }
 
-void PermissionSynchronizer::save_state(SnapshotWriter& writer) const {
+void PermissionSynchronizer::save_state(StateWriter& writer) const {
   if (sweep_.get_task_count() + refreshes_.get_task_count() > 0) {
     writer.write_section(kRefreshSection, [&] { writer.write(true); });
   }
 }
 
-void PermissionSynchronizer::restore_state(SnapshotReader& reader) {
+void PermissionSynchronizer::restore_state(StateReader& reader) {
   reader.read_section(kRefreshSection, [&] { reader.read_into(needs_sweep_); });
 }
 

@@ -62,8 +62,8 @@ class PermissionSynchronizer {
   Task<> wait_for_read();
   void detach_filesystem();
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   [[nodiscard]] AttributeTracker& get_tracker(KernelInodeId inode) const {

@@ -171,7 +171,7 @@ Task<Result<Reply>> Operations::set_attributes(Request& request) {
   const Attributes attributes = CO_TRY(co_await filesystem_.set_attributes(id, changes));
   // The kernel drops pages only if the size differs from its cached size, which may be stale.
   if (changes.size) {
-    co_await pages_.invalidate_pages(inode);
+    co_await page_invalidator_.invalidate_pages(inode);
   }
   co_return Reply{.body = fuse_attr_out{.attr = encode_attributes(attributes)}};
 }
@@ -312,8 +312,8 @@ Task<Result<Reply>> Operations::write(Request& request) {
     CO_TRY(co_await write_data());
   }
   // A direct write bypasses the page cache, and not every kernel invalidates it.
-  if (pages_.has_pages(inode)) {
-    co_await pages_.invalidate_pages(inode);
+  if (page_invalidator_.has_pages(inode)) {
+    co_await page_invalidator_.invalidate_pages(inode);
   }
   if (is_synchronous && !request.has_call_lock()) {  // Else the last part does that.
     CO_TRY(co_await filesystem_.commit_file(id));
@@ -345,7 +345,7 @@ Task<Result<Reply>> Operations::copy_range(Request& request) {
     }
     co_await sleep_for(loop_, 0s);  // Lets the reactor poll its sockets.
   }
-  co_await pages_.invalidate_pages(input.nodeid_out);
+  co_await page_invalidator_.invalidate_pages(input.nodeid_out);
   // The request does not show O_SYNC, and the kernel sends no FSYNC after it.
   if (table_.get_inode(input.nodeid_out).may_have_synchronous_descriptor) {
     CO_TRY(co_await filesystem_.commit_file(target));

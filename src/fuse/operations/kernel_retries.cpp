@@ -52,7 +52,7 @@ Task<Result<>> KernelRetries::lock_parents(uint32_t thread_id, std::set<InodeId>
   Retry retry = std::move(retries_.extract(thread_id).mapped());
   ++pending_freeze_count_;
   const ScopeExit finish_freeze([this] { --pending_freeze_count_; });
-  retry.freeze = CO_TRY(co_await filesystem_.freeze_subdirectories(parents));
+  retry.freeze = CO_TRY(co_await filesystem_.lock_subdirectories(parents));
   retry.frozen_parents = std::move(parents);
   retries_[thread_id] = std::move(retry);
   start_timeout(thread_id, kRetryTimeout);

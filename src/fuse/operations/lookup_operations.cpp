@@ -129,7 +129,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     get_lock_queue(request).record_acquisition(request.header.pid, start_time);
     resolved_names_.record_lookup(request.header.pid, full_name, 0);
     if (table_.get_inode(request.header.nodeid).is_unlinked) {
-      names_.release_name(full_name);
+      name_invalidator_.release_name(full_name);
     }
     // The conversion to disk format 2 adds kSnapshotListName without a change of the root.
     if (name_duration > 0s && (parent != kRootInode || name != kSnapshotListName)) {
@@ -204,7 +204,7 @@ Task<Result<Reply>> Operations::lookup_found_file(Request& request, std::string_
     co_return Failure(attributes.error());
   }
   const Reply reply = CO_TRY(add_entry(request, name, {*attributes}));
-  names_.release_inode(request.entry_inode);
+  name_invalidator_.release_inode(request.entry_inode);
   co_return reply;
 }
 

@@ -68,7 +68,7 @@ Task<ParentLockState> Operations::probe_uninspectable_locks(const Request& reque
   }
   // A rename that takes a lock afterward holds the file only through a later reply.
   const uint64_t lookup_count = table_.get_inode(table_.find_inode(id)).lookup_count;
-  if (co_await names_.try_pass_parent_locks(names) &&
+  if (co_await name_invalidator_.try_pass_parent_locks(names) &&
       table_.get_inode(table_.find_inode(id)).lookup_count == lookup_count) {
     resolved_names_.exclude_names(0, id, names);
     co_return ParentLockState::kUnlocked;

@@ -86,7 +86,7 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     const Attributes attributes =
         CO_TRY(co_await filesystem_.set_attributes(entry.attributes.id, changes));
     body.entry.attr = encode_attributes(attributes);
-    co_await pages_.invalidate_pages(request.entry_inode);
+    co_await page_invalidator_.invalidate_pages(request.entry_inode);
   }
   const Duration duration = entry.was_created && !entry.may_be_renamed
                                 ? metadata_cache_.choose_new_file_duration(request.header.nodeid)

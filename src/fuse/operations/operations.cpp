@@ -20,7 +20,7 @@ constexpr uint64_t kStatBlockSize = 512;
 template <auto Execute>
 Task<Result<Reply>> Operations::access_file(Request& request) {
   const KernelInode& inode = table_.get_inode(request.header.nodeid);
-  if (!access_times_.is_access(request, inode, pages_) || is_frozen_() ||
+  if (!access_times_.is_access(request, inode, page_invalidator_) || is_frozen_() ||
       is_snapshot_inode(inode.id) || request.has_call_lock()) {
     return (this->*Execute)(request);
   }

@@ -47,9 +47,9 @@ class Operations {
         worker_(worker),
         filesystem_(filesystem),
         table_(table),
-        names_(names),
+        name_invalidator_(names),
         directory_mover_(directory_mover),
-        pages_(pages),
+        page_invalidator_(pages),
         metadata_cache_(metadata_cache),
         permissions_(permissions),
         throttle_(throttle),
@@ -269,9 +269,9 @@ class Operations {
   MountWorker& worker_;
   Filesystem& filesystem_;
   InodeTable& table_;
-  NameInvalidator& names_;
+  NameInvalidator& name_invalidator_;
   DirectoryMover& directory_mover_;
-  PageInvalidator& pages_;
+  PageInvalidator& page_invalidator_;
   KernelMetadataCache& metadata_cache_;
   PermissionSynchronizer& permissions_;
   RequestThrottle& throttle_;

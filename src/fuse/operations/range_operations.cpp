@@ -54,7 +54,7 @@ Task<Result<Reply>> Operations::change_range(Request& request) {
                            .receipt = get_receipt(request)};
   const Result<> result = co_await filesystem_.change_range(id, change);
   // Also after an error, which can follow the step that zeroes the range.
-  co_await pages_.invalidate_pages(request.header.nodeid);
+  co_await page_invalidator_.invalidate_pages(request.header.nodeid);
   CO_TRY(result);
   co_return Reply{};
 }

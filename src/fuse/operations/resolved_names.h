@@ -24,7 +24,7 @@ class ResolvedNames {
     InodeId id;      // InodeId{} for an absent name.
     TimePoint time;  // Not part of the handover state.
 
-    static constexpr auto get_snapshot_fields() { return std::tuple(&Lookup::name, &Lookup::id); }
+    static constexpr auto get_state_fields() { return std::tuple(&Lookup::name, &Lookup::id); }
   };
 
   // A failed revalidation makes the kernel look the same name up again.
@@ -33,7 +33,7 @@ class ResolvedNames {
     Lookup previous;  // Of another name.
     bool is_last_repeated = false;
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&ThreadLookups::last, &ThreadLookups::previous,
                         &ThreadLookups::is_last_repeated);
     }
@@ -44,7 +44,7 @@ class ResolvedNames {
     TimePoint expiry;
     std::set<uint32_t> excluded_thread_ids;
 
-    static constexpr auto get_snapshot_fields() {
+    static constexpr auto get_state_fields() {
       return std::tuple(&SharedName::expiry, &SharedName::excluded_thread_ids);
     }
   };
@@ -54,8 +54,8 @@ class ResolvedNames {
     std::map<uint32_t, ThreadLookups> last_lookups;
     std::map<std::pair<InodeId, Name>, SharedName> retained_names;
 
-    void save_state(SnapshotWriter& writer) const { writer.write(last_lookups, retained_names); }
-    void restore_state(SnapshotReader& reader) { reader.read_into(last_lookups, retained_names); }
+    void save_state(StateWriter& writer) const { writer.write(last_lookups, retained_names); }
+    void restore_state(StateReader& reader) { reader.read_into(last_lookups, retained_names); }
   };
 
   // The lookups that have filled `table` so far are unknown, so its names count as shared.

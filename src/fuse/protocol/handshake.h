@@ -14,7 +14,7 @@ struct KernelProtocol {
   uint32_t extended_flags = 0;
   uint32_t max_write_size = 0;
 
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&KernelProtocol::minor_version, &KernelProtocol::flags,
                       &KernelProtocol::extended_flags, &KernelProtocol::max_write_size);
   }

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/protocol/handshake.h"
 #include "fuse/protocol/request.h"
 
@@ -22,8 +22,8 @@ class InitResponder {
 
   // Returns nothing before the reply.
   [[nodiscard]] std::optional<KernelProtocol> get_protocol() const { return protocol_; }
-  void save_state(SnapshotWriter& writer) const { writer.write(protocol_); }
-  void restore_state(SnapshotReader& reader) { reader.read_into(protocol_); }
+  void save_state(StateWriter& writer) const { writer.write(protocol_); }
+  void restore_state(StateReader& reader) { reader.read_into(protocol_); }
 
  private:
   struct PendingInit {

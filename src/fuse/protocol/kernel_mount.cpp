@@ -178,7 +178,7 @@ KernelMount::KernelMount(std::filesystem::path mountpoint, FileDescriptor device
   }
 }
 
-void KernelMount::save_state(SnapshotWriter& writer) const {
+void KernelMount::save_state(StateWriter& writer) const {
   writer.write(mountpoint_.native(), uint64_t{device_number_}, abort_file_.is_valid());
   writer.write_descriptor(device_.get());
   if (abort_file_.is_valid()) {
@@ -186,7 +186,7 @@ void KernelMount::save_state(SnapshotWriter& writer) const {
   }
 }
 
-Result<KernelMount> KernelMount::restore_state(SnapshotReader& reader) {
+Result<KernelMount> KernelMount::restore_state(StateReader& reader) {
   KernelMount mount;
   mount.mountpoint_ = reader.read<std::string>();
   mount.device_number_ = reader.read<uint64_t>();

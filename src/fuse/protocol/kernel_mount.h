@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/protocol/channel.h"
 #include "node/mount_table.h"
 
@@ -31,8 +31,8 @@ class KernelMount {
  public:
   // Uses mount(2) as root and fusermount3 otherwise. Calls on the mount wait until INIT is served.
   static Result<KernelMount> create(KernelMountOptions options);
-  static Result<KernelMount> restore_state(SnapshotReader& reader);
-  void save_state(SnapshotWriter& writer) const;
+  static Result<KernelMount> restore_state(StateReader& reader);
+  void save_state(StateWriter& writer) const;
 
   // Detaches the mount, like `umount --lazy`, if it is still at its mountpoint.
   [[nodiscard]] Result<> unmount() const;

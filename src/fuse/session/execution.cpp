@@ -122,7 +122,7 @@ bool KernelSession::try_begin_execution(const Request& request, WritablePages::A
 }
 
 Task<Result<Reply>> KernelSession::call_operation(PendingRequest& request) {
-  request.truncation_count = sizes_.get_truncation_count();
+  request.truncation_count = size_updater_.get_truncation_count();
   request.has_size_pin = false;
   return (*operations_.*Operations::find_handler(request.header.opcode).execute)(request);
 }
@@ -238,9 +238,9 @@ Task<bool> KernelSession::prepare_kernel(PendingRequest& request, WritablePages:
       !co_await size_guard.prepare_reply(request, reply, access)) {
     co_return false;
   }
-  if (request.is_page_read() && pages_.is_invalidating(request.header.nodeid)) {
+  if (request.is_page_read() && page_invalidator_.is_invalidating(request.header.nodeid)) {
     count_probe("fuse.page_read_repeated");
-    co_await pages_.wait_for_invalidation(request.header.nodeid);
+    co_await page_invalidator_.wait_for_invalidation(request.header.nodeid);
     co_return false;
   }
   co_return true;
@@ -347,7 +347,7 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
     result->max_attribute_duration = 0s;
   }
   open_files_.correct_reply(request, *result, inode);
-  pages_.end_request(request);
+  page_invalidator_.end_request(request);
   mapped_reads_.record_reply(request);
   recorder_.record_reply(request, entry_inode);
   metadata_cache_.send_reply(request, *result, inode,
@@ -355,14 +355,15 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   open_files_.record_reply(request, &*result, inode);
   if (entry_inode != 0) {
     shared_state_.inodes_with_pages.extend(entry_inode);
-    names_.enforce_inode_limit();
+    name_invalidator_.enforce_inode_limit();
   }
 }
 
 void KernelSession::send_listing(const Request& request, Reply& reply) {
   const std::vector<ListingEntry> entries = operations_.value().add_listed_files(
       request, reply, [this](KernelInodeId inode, uint64_t size) {
-        return sizes_.get_state(inode).is_exact(size) && !writable_pages_.may_have_stores(inode);
+        return size_updater_.get_state(inode).is_exact(size) &&
+               !writable_pages_.may_have_stores(inode);
       });
   if (entries.empty()) {
     channel_.send_reply(request.header.unique, {}, reply.data);
@@ -371,20 +372,20 @@ void KernelSession::send_listing(const Request& request, Reply& reply) {
   for (const auto& [inode, encoding, may_cache_attributes] : entries) {
     if (const fuse_attr& attributes = encoding->entry_out.attr;
         S_ISREG(attributes.mode) && table_.get_inode(inode).lookup_count == 1) {
-      sizes_.add_inode(inode, attributes.size);
+      size_updater_.add_inode(inode, attributes.size);
     }
     table_.publish_inode(inode);
     shared_state_.inodes_with_pages.extend(inode);
   }
   metadata_cache_.send_listing(request, reply, entries, backend_->get_lease_expiry());
   for (size_t count = entries.size(); count > 0; --count) {
-    names_.enforce_inode_limit();
+    name_invalidator_.enforce_inode_limit();
   }
 }
 
 void KernelSession::send_error(const Request& request, int error_code) {
   split_calls_.end_call(request);
-  pages_.end_request(request);
+  page_invalidator_.end_request(request);
   open_files_.record_reply(request, nullptr, /*reply_inode=*/0);
   // The kernel takes ENOSYS to mean that the operation, even FSYNC, never needs to be sent.
   // Any other error would tell the caller that its change has not happened.

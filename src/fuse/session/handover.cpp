@@ -4,21 +4,21 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kProtocolSection{"fuse.protocol", SectionKind::kMandatory};
-constexpr SnapshotSection kRequestSection{"fuse.requests", SectionKind::kMandatory};
+constexpr StateSection kProtocolSection{"fuse.protocol", SectionKind::kMandatory};
+constexpr StateSection kRequestSection{"fuse.requests", SectionKind::kMandatory};
 // Release 1.2.1 requires it, but only release 1.1 had content for it.
-constexpr SnapshotSection kTwinSection{"fuse.twins", SectionKind::kMandatory};
-constexpr SnapshotSection kLostStoreSection{"fuse.lost_stores", SectionKind::kMandatory};
-constexpr SnapshotSection kPageSection{"fuse.page_invalidations", SectionKind::kMandatory};
-constexpr SnapshotSection kNameSection{"fuse.name_invalidations", SectionKind::kMandatory};
-constexpr SnapshotSection kFileLockSection{"fuse.file_locks", SectionKind::kMandatory};
-constexpr SnapshotSection kDescriptorSection{"fuse.descriptor_counts"};
-constexpr SnapshotSection kInflatedSizeSection{"fuse.inflated_sizes"};
-constexpr SnapshotSection kProgramSection{"fuse.running_programs"};
-constexpr SnapshotSection kNameExpirySection{"fuse.name_expiry"};
-constexpr SnapshotSection kLostLockSection{"fuse.lost_file_locks"};
-constexpr SnapshotSection kResolvedNameSection{"fuse.resolved_names"};
-constexpr SnapshotSection kSuspectSection{"fuse.suspect_counts"};
+constexpr StateSection kTwinSection{"fuse.twins", SectionKind::kMandatory};
+constexpr StateSection kLostStoreSection{"fuse.lost_stores", SectionKind::kMandatory};
+constexpr StateSection kPageSection{"fuse.page_invalidations", SectionKind::kMandatory};
+constexpr StateSection kNameSection{"fuse.name_invalidations", SectionKind::kMandatory};
+constexpr StateSection kFileLockSection{"fuse.file_locks", SectionKind::kMandatory};
+constexpr StateSection kDescriptorSection{"fuse.descriptor_counts"};
+constexpr StateSection kInflatedSizeSection{"fuse.inflated_sizes"};
+constexpr StateSection kProgramSection{"fuse.running_programs"};
+constexpr StateSection kNameExpirySection{"fuse.name_expiry"};
+constexpr StateSection kLostLockSection{"fuse.lost_file_locks"};
+constexpr StateSection kResolvedNameSection{"fuse.resolved_names"};
+constexpr StateSection kSuspectSection{"fuse.suspect_counts"};
 
 using EmptyTwinTable = std::pair<uint64_t, uint32_t>;
 
@@ -47,11 +47,12 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
   }
   while (mode_ == Mode::kDraining &&
          (scheduler_.has_running_requests() || is_finishing_retries() || split_calls_.has_calls() ||
-          !writable_pages_.is_idle() || sizes_.has_lookup_counts() || !page_watcher_.is_idle())) {
+          !writable_pages_.is_idle() || size_updater_.has_lookup_counts() ||
+          !page_watcher_.is_idle())) {
     co_await finish_retries();
     co_await scheduler_.join();
     co_await split_calls_.wait_for_calls();
-    co_await sizes_.release_lookup_counts();
+    co_await size_updater_.release_lookup_counts();
     co_await writable_pages_.flush_all();
     co_await page_watcher_.prepare_handover();
   }
@@ -60,7 +61,7 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
   }
   mode_ = Mode::kSuspended;
   operations_->prepare_handover();
-  pages_.set_suspended(true);
+  page_invalidator_.set_suspended(true);
   mount_worker_.set_suspended(true);
   page_watcher_.set_suspended(true);
   mapped_reads_.export_files(shared_state_.inodes_with_pages);
@@ -75,13 +76,13 @@ void KernelSession::resume() {
   }
   mode_ = Mode::kServing;
   resumed_.notify_all();
-  pages_.set_suspended(false);
+  page_invalidator_.set_suspended(false);
   page_watcher_.set_suspended(false);
   mount_worker_.set_suspended(false);
   scheduler_.set_paused(false);
 }
 
-Result<> KernelSession::save_state(SnapshotWriter& writer) const {
+Result<> KernelSession::save_state(StateWriter& writer) const {
   if (mode_ != Mode::kSuspended) {
     return make_error(EBUSY, "the node has stopped serving");
   }
@@ -95,8 +96,8 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   writer.save_component(kRequestSection, requests_);
   writer.write_section(kTwinSection, [&] { writer.write(EmptyTwinTable()); });
   writer.save_component(kLostStoreSection, store_errors_);
-  writer.save_component(kPageSection, pages_);
-  writer.save_component(kNameSection, names_);
+  writer.save_component(kPageSection, page_invalidator_);
+  writer.save_component(kNameSection, name_invalidator_);
   writer.save_component(kFileLockSection, file_locks_);
   writer.save_component(kDescriptorSection, open_files_);
   writer.save_component(kInflatedSizeSection, open_files_.get_size_inflater());
@@ -115,10 +116,10 @@ Result<> KernelSession::save_state(SnapshotWriter& writer) const {
   return {};
 }
 
-Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) {
+Result<> KernelSession::restore_state(InodeTable table, StateReader& reader) {
   mode_ = Mode::kSuspended;
   scheduler_.set_paused(true);
-  pages_.set_suspended(true);
+  page_invalidator_.set_suspended(true);
   mount_worker_.set_suspended(true);
   table_ = std::move(table);
   table_.export_inodes(shared_state_.get_node_ids());
@@ -134,10 +135,10 @@ Result<> KernelSession::restore_state(InodeTable table, SnapshotReader& reader) 
   }
   reader.read_section(kTwinSection, [&] { reader.read<EmptyTwinTable>(); });
   reader.restore_component(kLostStoreSection, store_errors_);
-  reader.restore_component(kPageSection, pages_);
+  reader.restore_component(kPageSection, page_invalidator_);
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
   mapped_reads_.restore_state(reader, shared_state_.inodes_with_pages);
-  reader.restore_component(kNameSection, names_);
+  reader.restore_component(kNameSection, name_invalidator_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
   TRY(DescriptorCounts::check_all_counted(reader));

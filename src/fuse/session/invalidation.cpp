@@ -8,17 +8,19 @@ void KernelSession::invalidate_attributes(InodeId id) {
   metadata_cache_.invalidate_attributes(table_.find_inode(id));
 }
 
-bool KernelSession::has_pages(InodeId id) const { return pages_.has_pages(table_.find_inode(id)); }
+bool KernelSession::has_pages(InodeId id) const {
+  return page_invalidator_.has_pages(table_.find_inode(id));
+}
 
 Task<> KernelSession::invalidate_pages(InodeId id) {
   futexes_.record_invalidation(table_.find_inode(id));
-  return pages_.invalidate_pages(table_.find_inode(id));
+  return page_invalidator_.invalidate_pages(table_.find_inode(id));
 }
 
 Task<> KernelSession::drop_clean_pages(InodeId id) {
   const KernelInodeId inode = table_.find_inode(id);
-  return pages_.has_pages(inode) && !writable_pages_.may_have_stores(inode)
-             ? pages_.invalidate_pages(inode)
+  return page_invalidator_.has_pages(inode) && !writable_pages_.may_have_stores(inode)
+             ? page_invalidator_.invalidate_pages(inode)
              : Task<>();
 }
 
@@ -30,7 +32,7 @@ Task<> KernelSession::revoke_attributes(InodeId id) {
   co_await metadata_cache_.revoke_attributes(id);
   if (const KernelInodeId inode = table_.find_inode(id);
       table_.is_exported() && !table_.get_inode(inode).is_directory) {
-    co_await names_.prune_unused_inode(inode);
+    co_await name_invalidator_.prune_unused_inode(inode);
   }
 }
 
@@ -40,7 +42,7 @@ Task<> KernelSession::revoke_name(InodeId id) {
       id, std::bind_front(&DirectoryMover::is_changing_directories, &directory_mover_));
   if (const KernelInodeId inode = table_.find_inode(id);
       table_.is_exported() && table_.get_inode(inode).is_directory) {
-    co_await names_.prune_unused_inode(inode);
+    co_await name_invalidator_.prune_unused_inode(inode);
   }
 }
 
@@ -64,7 +66,7 @@ void KernelSession::set_directory_locator(DirectoryLocator& locator) {
 
 void KernelSession::drop_idle_references(InodeId id) { orphans_.add_orphan(id); }
 
-void KernelSession::set_inode_limit(size_t count) { names_.set_inode_limit(count); }
+void KernelSession::set_inode_limit(size_t count) { name_invalidator_.set_inode_limit(count); }
 
 OpenCounts KernelSession::get_open_counts(InodeId id) const {
   return open_files_.get_open_counts(id);
@@ -127,7 +129,7 @@ void KernelSession::erase_inode_state(KernelInodeId inode) {
   store_errors_.erase_inode(inode);
   reconciler_.erase_inode(inode);
   metadata_cache_.erase_inode(inode);
-  sizes_.erase_inode(inode);
+  size_updater_.erase_inode(inode);
 }
 
 }  // namespace rollfs

@@ -24,7 +24,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
       mount_worker_(reactor, channel, table_,
                     {options_.worker_executable, options_.device_number, options_.mountpoint,
                      channel.get_descriptor()}),
-      pages_(
+      page_invalidator_(
           loop_, channel, workers_, shared_state.inodes_with_pages,
           [this](KernelInodeId inode) {
             page_writer_.send_early_replies(inode);
@@ -33,36 +33,39 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           },
           [this](KernelInodeId inode) { return writable_pages_.may_have_stores(inode); }),
       store_errors_(loop_, workers_, table_, options_.device_number),
-      page_writer_(loop_, channel, table_, pages_, store_errors_,
+      page_writer_(loop_, channel, table_, page_invalidator_, store_errors_,
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
-      writable_pages_({loop_, workers_, table_, pages_, sizes_, page_writer_, store_errors_,
-                       needs_write_back_barrier(options_) ? &write_back_barrier_ : nullptr,
-                       [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
-                       [this](KernelInodeId inode) { return file_locks_.has_range_lock(inode); },
-                       [this](KernelInodeId inode) { return file_locks_.get_wal_index_use(inode); },
-                       options_.device_number},
-                      options_.max_writable_page_size),
-      dropped_pages_(loop_, options_.device_number, workers_, table_, pages_, store_errors_),
+      writable_pages_(
+          {loop_, workers_, table_, page_invalidator_, size_updater_, page_writer_, store_errors_,
+           needs_write_back_barrier(options_) ? &write_back_barrier_ : nullptr,
+           [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
+           [this](KernelInodeId inode) { return file_locks_.has_range_lock(inode); },
+           [this](KernelInodeId inode) { return file_locks_.get_wal_index_use(inode); },
+           options_.device_number},
+          options_.max_writable_page_size),
+      dropped_pages_(loop_, options_.device_number, workers_, table_, page_invalidator_,
+                     store_errors_),
       page_watcher_({loop_, table_, requests_,
-                     needs_write_back_barrier(options_) ? nullptr : &page_splicer_, pages_,
-                     writable_pages_, page_writer_, dropped_pages_,
+                     needs_write_back_barrier(options_) ? nullptr : &page_splicer_,
+                     page_invalidator_, writable_pages_, page_writer_, dropped_pages_,
                      [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }}),
-      mapped_reads_(options_.device_number, workers_, table_, pages_, writable_pages_,
+      mapped_reads_(options_.device_number, workers_, table_, page_invalidator_, writable_pages_,
                     dropped_pages_, page_watcher_, requests_,
                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
-      names_(loop_, channel, workers_, table_, options_.max_inode_count, mount_worker_),
-      sizes_({loop_, channel, workers_, mount_worker_, table_, pages_,
-              [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
-              std::bind_front(&KernelSession::fail_page_reads, this),
-              [this] { return mode_ != Mode::kServing; }}),
-      open_files_(sizes_, writable_pages_, options_.device_number),
+      name_invalidator_(loop_, channel, workers_, table_, options_.max_inode_count, mount_worker_),
+      size_updater_({loop_, channel, workers_, mount_worker_, table_, page_invalidator_,
+                     [this](KernelInodeId inode) { references_.forget_inode(inode, 1); },
+                     std::bind_front(&KernelSession::fail_page_reads, this),
+                     [this] { return mode_ != Mode::kServing; }}),
+      open_files_(size_updater_, writable_pages_, options_.device_number),
       metadata_cache_(loop_, channel, workers_, table_, std::move(pause_guard)),
       permissions_({loop_, mount_worker_, table_, requests_, metadata_cache_,
                     [this] { return mode_ != Mode::kServing || scheduler_.is_stopped(); }}),
       directory_mover_({loop_, channel, workers_, table_, requests_,
                         metadata_cache_.get_name_pins(), mount_worker_}),
-      references_(loop_, table_, names_, [this](KernelInodeId inode) { erase_inode_state(inode); }),
+      references_(loop_, table_, name_invalidator_,
+                  [this](KernelInodeId inode) { erase_inode_state(inode); }),
       lost_locks_(options_.device_number, options_.supervisor_id, table_, workers_,
                   std::move(lost_lock_holders), *options_.lock_markers),
       file_locks_(loop_, channel, table_, lost_locks_, close_barrier_, scheduler_,
@@ -71,17 +74,17 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
                    std::bind_front(&WritablePages::may_have_lost_stores, &writable_pages_),
                    std::bind_front(&WritablePages::update_transaction_state, &writable_pages_)}),
       scheduler_(loop_, *this, {.timeout = options_.request_timeout}),
-      memory_limiter_({.loop = loop_,
-                       .channel = channel,
-                       .requests = requests_,
-                       .scheduler = scheduler_,
-                       .is_invalidating_pages = [this] { return pages_.is_invalidating_any(); },
-                       .has_blocking_job =
-                           [this] {
-                             return workers_.has_unfinished_job() ||
-                                    mount_worker_.has_unfinished_job();
-                           }},
-                      options_.max_request_memory_size) {
+      memory_limiter_(
+          {.loop = loop_,
+           .channel = channel,
+           .requests = requests_,
+           .scheduler = scheduler_,
+           .is_invalidating_pages = [this] { return page_invalidator_.is_invalidating_any(); },
+           .has_blocking_job =
+               [this] {
+                 return workers_.has_unfinished_job() || mount_worker_.has_unfinished_job();
+               }},
+          options_.max_request_memory_size) {
   table_.export_inodes(shared_state.get_node_ids());
 }
 

@@ -69,13 +69,13 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   void lift_caching_restriction() override;
   Task<Result<>> suspend(std::string successor_release) override;
   void resume() override;
-  Result<> save_state(SnapshotWriter& writer) const override;
-  Result<> restore_state(InodeTable table, SnapshotReader& reader) override;
+  Result<> save_state(StateWriter& writer) const override;
+  Result<> restore_state(InodeTable table, StateReader& reader) override;
 
   // recovery.cpp
   void publish_state(RecoveryMemory& memory) override;
-  void describe_connection(SnapshotWriter& writer) const override;
-  void recover_state(RecoveryMemory& memory, SnapshotReader& connection) override;
+  void describe_connection(StateWriter& writer) const override;
+  void recover_state(RecoveryMemory& memory, StateReader& connection) override;
   void fail_waiting_requests() override;
 
   // invalidation.cpp
@@ -162,7 +162,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // scheduling.cpp
   void submit_request(PendingRequest& request);
   Task<> execute_request(ScheduledRequest& request) override;
-  Task<> execute_in_turn(PendingRequest& request);
+  Task<> execute_when_admitted(PendingRequest& request);
   Task<> run_or_resume(PendingRequest& request);
   void fail_request(ScheduledRequest& request, int error_code) override;
   void fail_page_reads(KernelInodeId inode);
@@ -221,7 +221,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   WorkerThreads workers_;
   MountWorker mount_worker_;
-  PageInvalidator pages_;
+  PageInvalidator page_invalidator_;
   StoreErrors store_errors_;
   PageWriter page_writer_;
   WriteBackBarrier write_back_barrier_;
@@ -230,10 +230,10 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   PageSplicer page_splicer_{loop_, mount_worker_};
   PageWatcher page_watcher_;
   MappedReadWriter mapped_reads_;
-  NameInvalidator names_;
-  SizeUpdater sizes_;
+  NameInvalidator name_invalidator_;
+  SizeUpdater size_updater_;
   OpenFileTracker open_files_;
-  SplitCalls split_calls_{sizes_, writable_pages_, options_.device_number,
+  SplitCalls split_calls_{size_updater_, writable_pages_, options_.device_number,
                           [this] { return has_lease(); }};
   KernelMetadataCache metadata_cache_;
   PermissionSynchronizer permissions_;
@@ -244,13 +244,13 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   LostLockBarrier lost_locks_;
   CloseBarrier close_barrier_{loop_, requests_, write_back_barrier_};
   FileLockHandler file_locks_;
-  FailedAppends failed_appends_{table_, sizes_};
+  FailedAppends failed_appends_{table_, size_updater_};
   RequestRecorder recorder_{loop_, table_,
                             std::bind_front(&PageWatcher::has_write_back, &page_watcher_)};
   CountReconciler reconciler_{loop_, channel_, table_,
                               std::bind_front(&KernelSession::try_release_forgotten_inode, this)};
-  OrphanMonitor orphans_{{loop_, channel_, workers_, mount_worker_, table_, names_, reconciler_,
-                          options_.device_number,
+  OrphanMonitor orphans_{{loop_, channel_, workers_, mount_worker_, table_, name_invalidator_,
+                          reconciler_, options_.device_number,
                           [this] { return mode_ == Mode::kServing && scheduler_.can_serve(); }}};
   bool repeats_resent_requests_ = false;
   Filesystem* filesystem_ = nullptr;

@@ -77,7 +77,7 @@ void KernelSession::detach_filesystem(const std::vector<InodeId>& lost_files) {
   page_watcher_.detach_filesystem();
   writable_pages_.detach_filesystem();
   resume();
-  pages_.start_invalidating_all();
+  page_invalidator_.start_invalidating_all();
 }
 
 bool KernelSession::can_enforce_acls() const {
@@ -133,11 +133,11 @@ Task<> KernelSession::stop() {
   co_await writable_pages_.flush_all();
   co_await page_watcher_.release_all_files();
   detach_filesystem({});
-  names_.stop();
+  name_invalidator_.stop();
   directory_mover_.stop();
   metadata_cache_.stop();
   co_await open_files_.stop();
-  co_await pages_.join();
+  co_await page_invalidator_.join();
   co_await mount_worker_.stop();
   co_await workers_.join();
 }
@@ -155,9 +155,9 @@ void KernelSession::set_filesystem(Filesystem& filesystem) {
 
 void KernelSession::create_operations() {
   operations_.emplace(
-      loop_, workers_, mount_worker_, *filesystem_, table_, names_, directory_mover_, pages_,
-      metadata_cache_, permissions_, throttle_, store_errors_.get_reports(), open_files_,
-      split_calls_, filesystem_->has_acls() && can_enforce_acls(),
+      loop_, workers_, mount_worker_, *filesystem_, table_, name_invalidator_, directory_mover_,
+      page_invalidator_, metadata_cache_, permissions_, throttle_, store_errors_.get_reports(),
+      open_files_, split_calls_, filesystem_->has_acls() && can_enforce_acls(),
       [this] {
         return scheduler_.get_change_policy() == ChangePolicy::kWait && change_drain_count_ == 0 &&
                mode_ == Mode::kServing && !scheduler_.is_stopped();

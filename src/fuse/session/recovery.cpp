@@ -32,17 +32,17 @@ void KernelSession::publish_state(RecoveryMemory& memory) {
   lost_locks_.publish_state();
   file_locks_.publish_state();
   failed_appends_.publish_state();
-  sizes_.publish_state();
+  size_updater_.publish_state();
   open_files_.get_program_guard().publish_state();
 }
 
-void KernelSession::describe_connection(SnapshotWriter& writer) const {
+void KernelSession::describe_connection(StateWriter& writer) const {
   init_responder_.save_state(writer);
   metadata_cache_.get_name_revoker().save_state(writer);
 }
 
 // Each step records a loss before it removes the cause, so another crash only repeats the report.
-void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connection) {
+void KernelSession::recover_state(RecoveryMemory& memory, StateReader& connection) {
   // A request that has survived one crash and was running at the next may be the cause of both.
   repeats_resent_requests_ = std::exchange(memory.repeated_request_count, 0) == 0;
   init_responder_.restore_state(connection);
@@ -64,7 +64,7 @@ void KernelSession::recover_state(RecoveryMemory& memory, SnapshotReader& connec
   writable_pages_.inherit_pages(shared_state_.inodes_with_pages.list_inodes());
   mapped_reads_.import_files(shared_state_.inodes_with_pages);
   dropped_pages_.check_inherited_files();
-  pages_.start_invalidating_all();
+  page_invalidator_.start_invalidating_all();
   orphans_.add_nameless_inodes();
 }
 

@@ -50,18 +50,18 @@ void KernelSession::submit_request(PendingRequest& request) {
     table_.get_record().erase_inherited_changes();
   }
   request.has_immutable_file = table_.get_inode(request.header.nodeid).is_immutable;
-  pages_.begin_request(request);
-  sizes_.begin_request(request);
+  page_invalidator_.begin_request(request);
+  size_updater_.begin_request(request);
   scheduler_.submit_request(request);
 }
 
 Task<> KernelSession::execute_request(ScheduledRequest& request) {
   PendingRequest& pending = to_pending(request);
-  return throttle_.try_start(pending) ? run_or_resume(pending) : execute_in_turn(pending);
+  return throttle_.try_start(pending) ? run_or_resume(pending) : execute_when_admitted(pending);
 }
 
-Task<> KernelSession::execute_in_turn(PendingRequest& request) {
-  co_await throttle_.start_in_turn(request);
+Task<> KernelSession::execute_when_admitted(PendingRequest& request) {
+  co_await throttle_.start_when_admitted(request);
   co_await run_or_resume(request);
 }
 
@@ -199,7 +199,7 @@ Task<> KernelSession::monitor_lease() {
       co_await sleep_until(std::min(expiry, now + kLeasePollInterval));
     } else {
       writable_pages_.set_lease_validity(false);
-      pages_.start_invalidating_all();
+      page_invalidator_.start_invalidating_all();
       open_files_.get_size_inflater().handle_lease_expiry();
       co_await wait_for_lease();
       open_files_.get_size_inflater().handle_lease_renewal();

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/host/request_statistics.h"
 #include "fuse/locks/lock_markers.h"
 #include "fuse/protocol/handshake.h"
@@ -86,19 +86,19 @@ class FuseSession : public MountFrontend {
   virtual void resume() = 0;
   // Writes the InodeTable, then the rest. Changes nothing, so another thread may call it while the
   // event loop is blocked. Fails unless the session is suspended.
-  virtual Result<> save_state(SnapshotWriter& writer) const = 0;
+  virtual Result<> save_state(StateWriter& writer) const = 0;
   // Call it on a new session, before serve_requests(). Sends nothing until the event loop runs. The
   // session is suspended until the node has attached its file locks or detached its filesystem.
   // The caller has restored `table` from `reader`, which it can do on another thread.
-  virtual Result<> restore_state(InodeTable table, SnapshotReader& reader) = 0;
+  virtual Result<> restore_state(InodeTable table, StateReader& reader) = 0;
 
   // Fills `memory`, and keeps it current from now on. Call it at most once.
   virtual void publish_state(RecoveryMemory& memory) = 0;
   // Writes the rest of what recover_state() needs, which is constant once INIT is answered.
-  virtual void describe_connection(SnapshotWriter& writer) const = 0;
+  virtual void describe_connection(StateWriter& writer) const = 0;
   // Continues the session of a crashed daemon, as if its filesystem had been detached. Call it on a
   // new session, before serve_requests(). It keeps `memory` current too.
-  virtual void recover_state(RecoveryMemory& memory, SnapshotReader& connection) = 0;
+  virtual void recover_state(RecoveryMemory& memory, StateReader& connection) = 0;
   // Fails the requests that have not started with EIO.
   virtual void fail_waiting_requests() = 0;
 

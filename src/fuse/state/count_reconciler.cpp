@@ -67,7 +67,7 @@ Task<> CountReconciler::run_checks() {
   }
 }
 
-void CountReconciler::save_state(SnapshotWriter& writer) const {
+void CountReconciler::save_state(StateWriter& writer) const {
   std::map<KernelInodeId, bool> has_check;
   for (KernelInodeId inode = 0; inode < suspects_.size(); ++inode) {
     if (suspects_[inode]) {
@@ -77,7 +77,7 @@ void CountReconciler::save_state(SnapshotWriter& writer) const {
   writer.write(has_check);
 }
 
-void CountReconciler::restore_state(SnapshotReader& reader) {
+void CountReconciler::restore_state(StateReader& reader) {
   for (const auto [inode, has_check] : reader.read<std::map<KernelInodeId, bool>>()) {
     if (reader.require(inode < table_.get_id_limit(), "an inode of a crashed daemon is unknown")) {
       suspects_.resize(inode + 1);

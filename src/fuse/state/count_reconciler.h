@@ -36,8 +36,8 @@ class CountReconciler {
   void record_forget(KernelInodeId inode);
   void erase_inode(KernelInodeId inode);
 
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
  private:
   struct Check {

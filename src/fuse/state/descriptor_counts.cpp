@@ -5,7 +5,7 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kUncountedHandleSection{"fuse.uncounted_handles"};
+constexpr StateSection kUncountedHandleSection{"fuse.uncounted_handles"};
 
 // __FMODE_EXEC, which execve() sets among the flags of its open.
 constexpr uint32_t kExecuteFlag = 0x20;
@@ -88,21 +88,21 @@ void DescriptorCounts::restore_counts(KernelInodeId inode, OpenCounts counts) {
   }
 }
 
-void DescriptorCounts::save_state(SnapshotWriter& writer) const {
+void DescriptorCounts::save_state(StateWriter& writer) const {
   writer.write_count(counts_.size());
   for (const auto& [inode, counts] : counts_) {
     writer.write(inode, counts.write_only, counts.writable, counts.executing);
   }
 }
 
-void DescriptorCounts::restore_state(SnapshotReader& reader) {
+void DescriptorCounts::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0; --count) {
     OpenCounts& counts = counts_[reader.read<KernelInodeId>()];
     reader.read_into(counts.write_only, counts.writable, counts.executing);
   }
 }
 
-Result<> DescriptorCounts::check_all_counted(SnapshotReader& reader) {
+Result<> DescriptorCounts::check_all_counted(StateReader& reader) {
   std::map<KernelInodeId, uint32_t> uncounted_files;
   reader.read_section(kUncountedHandleSection, [&] { reader.read_into(uncounted_files); });
   if (!uncounted_files.empty()) {

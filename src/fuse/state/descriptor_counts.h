@@ -28,10 +28,10 @@ class DescriptorCounts {
 
   // No open may be pending for the following three.
   void restore_counts(KernelInodeId inode, OpenCounts counts);
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
   // Fails if the predecessor has open files that it has inherited from release 1.1.
-  static Result<> check_all_counted(SnapshotReader& reader);
+  static Result<> check_all_counted(StateReader& reader);
 
  private:
   InodeTable& table_;

@@ -7,8 +7,8 @@
 namespace rollfs {
 namespace {
 
-constexpr SnapshotSection kInodeSection{"fuse.inodes", SectionKind::kMandatory};
-constexpr SnapshotSection kSnapshotIndexSection{"fuse.snapshot_indexes"};
+constexpr StateSection kInodeSection{"fuse.inodes", SectionKind::kMandatory};
+constexpr StateSection kSnapshotIndexSection{"fuse.snapshot_indexes"};
 
 }  // namespace
 
@@ -212,7 +212,7 @@ TimePoint InodeTable::find_share_expiry(NameView name) const {
   return found == inodes_by_name_.end() ? TimePoint() : (*found)->share_expiry;
 }
 
-void InodeTable::save_state(SnapshotWriter& writer,
+void InodeTable::save_state(StateWriter& writer,
                             const std::function<bool(KernelInodeId)>& has_daemon_reference) const {
   std::vector<KernelInodeId> snapshot_indexes;
   writer.write_section(kInodeSection, [&] {
@@ -241,7 +241,7 @@ void InodeTable::save_state(SnapshotWriter& writer,
   }
 }
 
-void InodeTable::restore_state(SnapshotReader& reader) {
+void InodeTable::restore_state(StateReader& reader) {
   reader.read_section(kInodeSection, [&] {
     const size_t count = reader.read_count();
     if (!reader.require(count > 0 && count < kKernelInodeIdLimit,
@@ -273,7 +273,7 @@ void InodeTable::return_unused_ids() {
   }
 }
 
-void InodeTable::restore_inode(SnapshotReader& reader) {
+void InodeTable::restore_inode(StateReader& reader) {
   const KernelInodeId inode = inodes_.size();
   KernelInode& state = inodes_.emplace_back();
   reader.read_into(state.lookup_count);

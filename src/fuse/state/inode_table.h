@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "base/units.h"
 #include "format/file_types.h"
 #include "fuse/protocol/channel.h"
@@ -32,7 +32,7 @@ struct Name {
   KernelInodeId parent = 0;
   std::string text;
 
-  static constexpr auto get_snapshot_fields() { return std::tuple(&Name::parent, &Name::text); }
+  static constexpr auto get_state_fields() { return std::tuple(&Name::parent, &Name::text); }
   auto operator<=>(const Name&) const = default;
   // NOLINTNEXTLINE(*-explicit-*): converts like std::string, for lookups without an allocation.
   operator NameView() const { return {parent, text}; }
@@ -65,7 +65,7 @@ struct KernelInode {
   MetadataState metadata;
 
   // InodeTable encodes `lookup_count`, `id` and `names`.
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&KernelInode::name_expiry, &KernelInode::open_count,
                       &KernelInode::read_write_count, &KernelInode::loss_count,
                       &KernelInode::next_handle_number, &KernelInode::needs_flush,
@@ -129,10 +129,10 @@ class InodeTable {
   }
 
   // Omits one lookup count of each inode for which `has_daemon_reference` is true.
-  void save_state(SnapshotWriter& writer,
+  void save_state(StateWriter& writer,
                   const std::function<bool(KernelInodeId)>& has_daemon_reference = {}) const;
   // Replaces the content. After an error of `reader` the table must not be used.
-  void restore_state(SnapshotReader& reader);
+  void restore_state(StateReader& reader);
 
   // The table keeps its names, losses and erasures in the record.
   RecoveryRecord& get_record() { return record_; }
@@ -182,7 +182,7 @@ class InodeTable {
   void publish_name(NameEntry& entry);
   void insert_node_id(KernelInodeId inode);
   void clear_elements();
-  void restore_inode(SnapshotReader& reader);
+  void restore_inode(StateReader& reader);
   void return_unused_ids();
 
   std::deque<KernelInode> inodes_;  // Indexed by KernelInodeId.

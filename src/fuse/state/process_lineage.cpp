@@ -38,7 +38,7 @@ std::vector<pid_t> ProcessLineage::list_ancestors(pid_t process_id) const {
   return ancestor_ids;
 }
 
-void ProcessLineage::restore_state(SnapshotReader& reader) {
+void ProcessLineage::restore_state(StateReader& reader) {
   for (const auto& [child_id, parent_id] : reader.read<std::map<pid_t, pid_t>>()) {
     set_parent(child_id, parent_id);
   }

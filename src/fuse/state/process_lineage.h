@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/state/recovery_record.h"
 
 namespace rollfs {
@@ -30,8 +30,8 @@ class ProcessLineage {
   // Returns the nearest one first.
   [[nodiscard]] std::vector<pid_t> list_ancestors(pid_t process_id) const;
 
-  void save_state(SnapshotWriter& writer) const { writer.write(parent_ids_); }
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const { writer.write(parent_ids_); }
+  void restore_state(StateReader& reader);
   // These write and read the RecoveryRecord.
   void publish_state();
   void recover_state();

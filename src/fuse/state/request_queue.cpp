@@ -93,7 +93,7 @@ void RequestQueue::erase(Iterator request) {
   }
 }
 
-void RequestQueue::save_state(SnapshotWriter& writer) const {
+void RequestQueue::save_state(StateWriter& writer) const {
   writer.write_count(requests_.size());
   for (const PendingRequest& request : requests_) {
     CHECK(request.state == RequestState::kWaiting);
@@ -101,7 +101,7 @@ void RequestQueue::save_state(SnapshotWriter& writer) const {
   }
 }
 
-void RequestQueue::restore_state(SnapshotReader& reader) {
+void RequestQueue::restore_state(StateReader& reader) {
   for (size_t count = reader.read_count(); count > 0 && reader.get_status(); --count) {
     PendingRequest& request = requests_.emplace_back();
     reader.read_into(request.arrival_time);

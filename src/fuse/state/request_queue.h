@@ -5,7 +5,7 @@
 #include <list>
 #include <vector>
 
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 #include "fuse/protocol/request.h"
 #include "fuse/state/recovery_memory.h"
 #include "node/frontend/fair_queue.h"
@@ -50,8 +50,8 @@ class RequestQueue {
   Suspension wait_for_release(TimePoint deadline) { return memory_released_.wait_until(deadline); }
 
   // Each request is waiting or deferred, and names its inodes by their KernelInodeId.
-  void save_state(SnapshotWriter& writer) const;
-  void restore_state(SnapshotReader& reader);
+  void save_state(StateWriter& writer) const;
+  void restore_state(StateReader& reader);
 
   Iterator begin() { return requests_.begin(); }
   Iterator end() { return requests_.end(); }

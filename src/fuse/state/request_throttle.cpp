@@ -41,7 +41,7 @@ bool RequestThrottle::try_start(PendingRequest& request) {
   return may_start;
 }
 
-Task<> RequestThrottle::start_in_turn(PendingRequest& request) {
+Task<> RequestThrottle::start_when_admitted(PendingRequest& request) {
   const size_t size = get_transfer_size(request);
   co_await queue_.wait_for_turn(request.header.pid, size);
   begin_transfer(request, size);

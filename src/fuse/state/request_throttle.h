@@ -13,9 +13,9 @@ class RequestThrottle {
 
   // Call when the kernel has no further request.
   void record_idle() { queue_.record_idle(); }
-  // Precedes each execution. After false, call start_in_turn().
+  // Precedes each execution. After false, call start_when_admitted().
   [[nodiscard]] bool try_start(PendingRequest& request);
-  Task<> start_in_turn(PendingRequest& request);
+  Task<> start_when_admitted(PendingRequest& request);
   // Follows the effect of a WRITE, and can discard its data.
   Task<> delay_write_reply(Request& write);
 

@@ -17,12 +17,12 @@ QuarantineServer::QuarantineServer(MembershipContext& context, LocalMember& memb
       member_(member),
       edits_(edits),
       expired_ids_(expired_ids),
-      keeper_(context.loop, context.writable_disk, context.superblock,
-              {.get_view = [this]() -> const View& { return *member_.get_view(); },
-               .commit_change = std::bind_front(&QuarantineServer::commit_change, this),
-               .wait_for_members = [this] { return wait_for_members(); },
-               .is_disk_working =
-                   [this] { return context_.loop.get_time() < member_.get_lease_expiry(); }}) {}
+      manager_(context.loop, context.writable_disk, context.superblock,
+               {.get_view = [this]() -> const View& { return *member_.get_view(); },
+                .commit_change = std::bind_front(&QuarantineServer::commit_change, this),
+                .wait_for_members = [this] { return wait_for_members(); },
+                .is_disk_working =
+                    [this] { return context_.loop.get_time() < member_.get_lease_expiry(); }}) {}
 
 void QuarantineServer::handle_message(NodeId sender, const QuarantineRequest& request) {
   if (running_request_ids_.insert(request.id).second) {
@@ -39,7 +39,7 @@ void QuarantineServer::handle_message(NodeId sender, const QuarantineConfirmatio
 
 Task<> QuarantineServer::answer_request(NodeId sender, QuarantineRequest request) {
   const uint64_t id = request.id;
-  co_await keeper_.execute_request(std::move(request));
+  co_await manager_.execute_request(std::move(request));
   running_request_ids_.erase(id);
   const View& view = *member_.get_view();
   if (view.find_member(sender) != nullptr && has_feature(view.active_version, kQuarantineFeature)) {

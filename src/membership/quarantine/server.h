@@ -1,8 +1,8 @@
-// Connects the QuarantineKeeper of a coordinator to the members.
+// Connects the QuarantineManager of a coordinator to the members.
 #pragma once
 
 #include "membership/cluster_request_executor.h"
-#include "membership/quarantine/keeper.h"
+#include "membership/quarantine/manager.h"
 
 namespace rollfs {
 
@@ -29,7 +29,7 @@ class QuarantineServer {
   uint64_t queried_epoch_ = 0;
   std::set<NodeId> unconfirmed_ids_;
   WaitQueue all_confirmed_;
-  QuarantineKeeper keeper_;
+  QuarantineManager manager_;
   TaskScope tasks_{context_.loop};
 };
 

@@ -31,9 +31,9 @@ class FakeSuccessor {
 
  private:
   Result<> send_hello(uint32_t format) {
-    SnapshotWriter writer(kBaseHandoverFormat);
+    StateWriter writer(kBaseHandoverFormat);
     writer.write(HandoverHello{::getpid(), "9.9.9", {format}});
-    return channel_.send_message(HandoverMessageType::kHello, writer.take_snapshot().value(),
+    return channel_.send_message(HandoverMessageType::kHello, writer.take_state().value(),
                                  kTimeout);
   }
 

@@ -1,25 +1,25 @@
-#include "membership/own_stall_judge.h"
+#include "membership/own_stall_detector.h"
 
 #include <algorithm>
 
 namespace rollfs {
 
-bool OwnStallJudge::is_stuck(const View& view, NodeId id, std::optional<StallReport> report,
-                             TimePoint now) {
+bool OwnStallDetector::is_stuck(const View& view, NodeId id, std::optional<StallReport> report,
+                                TimePoint now) {
   const std::vector<NodeId> earlier_ids = std::exchange(recovering_ids_, {});
   for (const PendingRecovery& recovery : view.recoveries) {
     recovering_ids_.push_back(recovery.id);
     if (std::ranges::count(earlier_ids, recovery.id) == 0) {
-      judge_.record_eviction(now);
+      detector_.record_eviction(now);
     }
   }
-  StallJudge::Reports reports;
+  StallDetector::Reports reports;
   if (report) {
     const int64_t index = view.find_member(id) - view.members.data();
     report->local_stall -= kMaxExtraDelay * index / std::ssize(view.members);
     reports.emplace(id, *report);
   }
-  return judge_.judge_stalls(reports, view.members.size(), !view.recoveries.empty(), now)
+  return detector_.detect_stalls(reports, view.members.size(), !view.recoveries.empty(), now)
       .has_value();
 }
 

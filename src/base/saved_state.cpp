@@ -1,24 +1,24 @@
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 
 #include <fcntl.h>
 
 namespace rollfs {
 
-void SnapshotWriter::reserve(size_t size) {
-  snapshot_.bytes.resize(std::max(snapshot_.bytes.size(), written_size_ + size));
+void StateWriter::reserve(size_t size) {
+  state_.bytes.resize(std::max(state_.bytes.size(), written_size_ + size));
 }
 
-void SnapshotWriter::write_descriptor(int descriptor) {
+void StateWriter::write_descriptor(int descriptor) {
   const FileDescriptor& duplicate =
-      snapshot_.descriptors.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+      state_.descriptors.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
   if (!duplicate.is_valid() && status_) {
     status_ = make_system_error("cannot duplicate descriptor {}", descriptor);
   }
 }
 
-SnapshotSection SnapshotWriter::switch_section(const SnapshotSection& section) {
-  const size_t descriptor_count = snapshot_.descriptors.size();
-  detail::SnapshotFragment fragment{
+StateSection StateWriter::switch_section(const StateSection& section) {
+  const size_t descriptor_count = state_.descriptors.size();
+  detail::StateFragment fragment{
       .tag = std::string(section_.tag),
       .is_critical = section_.kind != SectionKind::kOptional,
       .size = written_size_ - std::exchange(fragment_offset_, written_size_),
@@ -30,32 +30,32 @@ SnapshotSection SnapshotWriter::switch_section(const SnapshotSection& section) {
   return std::exchange(section_, section);
 }
 
-Result<Snapshot> SnapshotWriter::take_snapshot() {
+Result<SavedState> StateWriter::take_state() {
   TRY(status_);
   if (format_ >= kFirstSectionedFormat) {
     switch_section(section_);
     write(fragments_);
     write_count(written_size_ - fragment_offset_);
   }
-  snapshot_.bytes.resize(written_size_);
-  return std::exchange(*this, SnapshotWriter(format_)).snapshot_;
+  state_.bytes.resize(written_size_);
+  return std::exchange(*this, StateWriter(format_)).state_;
 }
 
-SnapshotReader::SnapshotReader(uint32_t format, Snapshot snapshot)
-    : format_(format), snapshot_(std::move(snapshot)) {
+StateReader::StateReader(uint32_t format, SavedState state)
+    : format_(format), state_(std::move(state)) {
   input_->must_be_read = true;
   if (format_ >= kFirstSectionedFormat) {
     split_sections();
   } else {
-    input_->bytes = snapshot_.bytes;
-    input_->descriptors = std::move(snapshot_.descriptors);
+    input_->bytes = state_.bytes;
+    input_->descriptors = std::move(state_.descriptors);
     std::ranges::reverse(input_->descriptors);
   }
 }
 
-// Consumes the snapshot from its end.
-void SnapshotReader::split_sections() {
-  ByteSpan bytes = snapshot_.bytes;
+// Consumes the state from its end.
+void StateReader::split_sections() {
+  ByteSpan bytes = state_.bytes;
   const auto remove_suffix = [&](size_t size) {
     return require(size <= bytes.size(), "the list of fragments exceeds the input")
                ? std::exchange(bytes, bytes.first(bytes.size() - size)).last(size)
@@ -63,11 +63,11 @@ void SnapshotReader::split_sections() {
   };
   input_->bytes = remove_suffix(sizeof(uint32_t));
   input_->bytes = remove_suffix(read<uint32_t>());
-  const auto fragments = read<std::vector<detail::SnapshotFragment>>();
+  const auto fragments = read<std::vector<detail::StateFragment>>();
   require(input_->bytes.empty(), "bytes follow the list of fragments");
 
-  std::vector<FileDescriptor>& descriptors = snapshot_.descriptors;
-  for (const detail::SnapshotFragment& fragment : fragments | std::views::reverse) {
+  std::vector<FileDescriptor>& descriptors = state_.descriptors;
+  for (const detail::StateFragment& fragment : fragments | std::views::reverse) {
     const ByteSpan content = remove_suffix(fragment.size);
     if (!require(fragment.descriptor_count <= descriptors.size(), "a descriptor is missing")) {
       return;
@@ -84,11 +84,11 @@ void SnapshotReader::split_sections() {
   require(bytes.empty() && descriptors.empty(), "bytes or descriptors belong to no fragment");
 }
 
-bool SnapshotReader::has_section(const SnapshotSection& section) const {
+bool StateReader::has_section(const StateSection& section) const {
   return sections_.contains(section.tag);
 }
 
-void SnapshotReader::enter_section(const SnapshotSection& section) {
+void StateReader::enter_section(const StateSection& section) {
   if (!has_section(section)) {
     record_violation(fmt::format("the section '{}' is missing", section.tag));
   } else {
@@ -97,7 +97,7 @@ void SnapshotReader::enter_section(const SnapshotSection& section) {
   }
 }
 
-void SnapshotReader::enter_next_fragment() {
+void StateReader::enter_next_fragment() {
   while (input_->bytes.empty() && !input_->later_fragments.empty()) {
     input_->bytes = input_->later_fragments.back();
     input_->later_fragments.pop_back();
@@ -105,13 +105,13 @@ void SnapshotReader::enter_next_fragment() {
   }
 }
 
-size_t SnapshotReader::read_count() {
+size_t StateReader::read_count() {
   const auto count = read<uint32_t>();
   const size_t unread_size = input_->bytes.size() + input_->later_size;
   return require(count <= unread_size, "a count exceeds the size of the input") ? count : 0;
 }
 
-FileDescriptor SnapshotReader::read_descriptor() {
+FileDescriptor StateReader::read_descriptor() {
   if (!require(!input_->descriptors.empty(), "a descriptor is missing")) {
     return {};
   }
@@ -120,15 +120,15 @@ FileDescriptor SnapshotReader::read_descriptor() {
   return descriptor;
 }
 
-void SnapshotReader::record_violation(std::string_view violation) {
+void StateReader::record_violation(std::string_view violation) {
   if (violation_.empty()) {
     const std::byte* position = input_->bytes.data();
-    violation_ = fmt::format(
-        "at offset {}: {}", position != nullptr ? position - snapshot_.bytes.data() : 0, violation);
+    violation_ = fmt::format("at offset {}: {}",
+                             position != nullptr ? position - state_.bytes.data() : 0, violation);
   }
 }
 
-Result<> SnapshotReader::get_status() const {
+Result<> StateReader::get_status() const {
   if (!violation_.empty()) {
     return make_error(EBADMSG, "the handover state of format {} is invalid {}", format_,
                       violation_);
@@ -136,7 +136,7 @@ Result<> SnapshotReader::get_status() const {
   return {};
 }
 
-Result<> SnapshotReader::check_complete() {
+Result<> StateReader::check_complete() {
   for (const auto& [tag, section] : sections_) {
     const size_t unread_size = section.bytes.size() + section.later_size;
     if (section.must_be_read && (unread_size > 0 || !section.descriptors.empty())) {

@@ -1,4 +1,4 @@
-#include "membership/stall_judge.h"
+#include "membership/stall_detector.h"
 
 #include <algorithm>
 #include <set>
@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMaxLocalStallCount = 2;
 constexpr size_t kMembersPerStall = 20;
 
-using Reports = StallJudge::Reports;
+using Reports = StallDetector::Reports;
 using NodesByKey = std::map<WaitKey, std::vector<NodeId>>;
 using KeyList = std::vector<WaitKey> StallReport::*;
 
@@ -69,9 +69,10 @@ std::optional<NodeId> find_deadlock_victim(const Reports& reports) {
 
 }  // namespace
 
-std::optional<StallJudge::Verdict> StallJudge::judge_stalls(const Reports& reports,
-                                                            size_t member_count, bool is_disturbed,
-                                                            TimePoint now) {
+std::optional<StallDetector::Verdict> StallDetector::detect_stalls(const Reports& reports,
+                                                                   size_t member_count,
+                                                                   bool is_disturbed,
+                                                                   TimePoint now) {
   const std::optional<NodeId> victim = is_disturbed ? std::nullopt : find_deadlock_victim(reports);
   if (std::exchange(deadlock_victim_, victim) != victim) {
     deadlock_start_time_ = now;

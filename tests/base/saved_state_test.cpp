@@ -1,4 +1,4 @@
-#include "base/snapshot.h"
+#include "base/saved_state.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -25,7 +25,7 @@ struct Sample {
   std::map<NodeId, std::vector<int16_t>> values;
 
   bool operator==(const Sample&) const = default;
-  static constexpr auto get_snapshot_fields() {
+  static constexpr auto get_state_fields() {
     return std::tuple(&Sample::flag, &Sample::shape, &Sample::time, &Sample::name, &Sample::digest,
                       &Sample::values);
   }
@@ -44,13 +44,13 @@ Sample make_sample() {
 }
 
 Bytes encode_sample() {
-  SnapshotWriter writer(1);
+  StateWriter writer(1);
   writer.write(make_sample());
-  return writer.take_snapshot()->bytes;
+  return writer.take_state()->bytes;
 }
 
 Result<Sample> decode_sample(Bytes bytes) {
-  SnapshotReader reader(1, {std::move(bytes)});
+  StateReader reader(1, {std::move(bytes)});
   auto sample = reader.read<Sample>();
   TRY(reader.check_complete());
   return sample;
@@ -88,25 +88,25 @@ TEST(SnapshotTest, RejectsInvalidFlagEnumeratorAndCount) {
 }
 
 TEST(SnapshotTest, PassesDuplicatesOfDescriptors) {
-  SnapshotWriter writer(1);
+  StateWriter writer(1);
   writer.write_descriptor(STDERR_FILENO);
-  SnapshotReader reader(1, writer.take_snapshot().value());
+  StateReader reader(1, writer.take_state().value());
   EXPECT_GT(reader.read_descriptor().get(), STDERR_FILENO);
   EXPECT_TRUE(reader.check_complete());
   EXPECT_FALSE(reader.read_descriptor().is_valid());
   EXPECT_FALSE(reader.get_status());
 
   writer.write_descriptor(-1);
-  EXPECT_FALSE(writer.take_snapshot());
+  EXPECT_FALSE(writer.take_state());
 }
 
-constexpr SnapshotSection kOldSection{"o", SectionKind::kMandatory};
-constexpr SnapshotSection kOptionalSection{"p"};
-constexpr SnapshotSection kCriticalSection{"c", SectionKind::kCritical};
+constexpr StateSection kOldSection{"o", SectionKind::kMandatory};
+constexpr StateSection kOptionalSection{"p"};
+constexpr StateSection kCriticalSection{"c", SectionKind::kCritical};
 
 // The values 1 and 5 are untagged, and the optional section is nested between 2 and 4.
-Snapshot encode_sections(uint32_t format) {
-  SnapshotWriter writer(format);
+SavedState encode_sections(uint32_t format) {
+  StateWriter writer(format);
   writer.write(uint8_t{1});
   writer.write_section(kOldSection, [&] {
     writer.write(uint8_t{2});
@@ -118,11 +118,11 @@ Snapshot encode_sections(uint32_t format) {
     writer.write_descriptor(STDERR_FILENO);
   });
   writer.write(uint8_t{5});
-  return writer.take_snapshot().value();
+  return writer.take_state().value();
 }
 
 // Reads all of encode_sections() but the optional section.
-std::vector<int> read_known_values(SnapshotReader& reader) {
+std::vector<int> read_known_values(StateReader& reader) {
   std::vector<int> values{reader.read<uint8_t>()};
   reader.read_section(kOldSection, [&] {
     values.push_back(reader.read<uint8_t>());
@@ -133,7 +133,7 @@ std::vector<int> read_known_values(SnapshotReader& reader) {
   return values;
 }
 
-TEST(SnapshotSectionTest, MatchesGoldenBytes) {
+TEST(StateSectionTest, MatchesGoldenBytes) {
   EXPECT_EQ(encode_sections(2).bytes, parse_hex("01 02 03 04 05 05000000"
                                                 "00000000    01 0100000000000000 00000000"
                                                 "01000000 6f 01 0100000000000000 00000000"
@@ -143,17 +143,17 @@ TEST(SnapshotSectionTest, MatchesGoldenBytes) {
                                                 "5c000000"));
 }
 
-TEST(SnapshotSectionTest, SkipsUnknownOptionalSectionAndKeepsDefaultsOfMissingOne) {
-  SnapshotReader reader(2, encode_sections(2));
+TEST(StateSectionTest, SkipsUnknownOptionalSectionAndKeepsDefaultsOfMissingOne) {
+  StateReader reader(2, encode_sections(2));
   reader.read_section(kCriticalSection, [] { ADD_FAILURE() << "the section is missing"; });
   EXPECT_EQ(read_known_values(reader), (std::vector{1, 2, 4, 1, 5}));
   EXPECT_OK(reader.check_complete());
 }
 
-TEST(SnapshotSectionTest, FindsSectionAndItsDescriptorsInAnyOrder) {
-  Snapshot snapshot = encode_sections(2);
+TEST(StateSectionTest, FindsSectionAndItsDescriptorsInAnyOrder) {
+  SavedState snapshot = encode_sections(2);
   const int descriptor = snapshot.descriptors.front().get();
-  SnapshotReader reader(2, std::move(snapshot));
+  StateReader reader(2, std::move(snapshot));
   ASSERT_TRUE(reader.has_section(kOptionalSection));
   reader.read_section(kOptionalSection, [&] {
     EXPECT_EQ(reader.read<uint8_t>(), 3);
@@ -163,34 +163,34 @@ TEST(SnapshotSectionTest, FindsSectionAndItsDescriptorsInAnyOrder) {
   EXPECT_OK(reader.check_complete());
 }
 
-TEST(SnapshotSectionTest, RejectsPartlyReadSection) {
-  SnapshotReader reader(2, encode_sections(2));
+TEST(StateSectionTest, RejectsPartlyReadSection) {
+  StateReader reader(2, encode_sections(2));
   read_known_values(reader);
   reader.read_section(kOptionalSection, [&] { reader.read<uint8_t>(); });
   EXPECT_THAT(reader.check_complete().error().message, HasSubstr("section 'p'"));
 }
 
-TEST(SnapshotSectionTest, NeverDropsCriticalSection) {
+TEST(StateSectionTest, NeverDropsCriticalSection) {
   const auto encode_critical_section = [](uint32_t format) {
-    SnapshotWriter writer(format);
+    StateWriter writer(format);
     writer.write_section(kCriticalSection, [&] { writer.write(true); });
-    return writer.take_snapshot();
+    return writer.take_state();
   };
-  SnapshotReader reader(2, encode_critical_section(2).value());
+  StateReader reader(2, encode_critical_section(2).value());
   EXPECT_THAT(reader.check_complete().error().message, HasSubstr("section 'c'"));
 }
 
-TEST(SnapshotSectionTest, RejectsMissingMandatorySection) {
-  SnapshotReader reader(2, SnapshotWriter(2).take_snapshot().value());
+TEST(StateSectionTest, RejectsMissingMandatorySection) {
+  StateReader reader(2, StateWriter(2).take_state().value());
   reader.read_section(kOldSection, [] {});
   EXPECT_THAT(reader.check_complete().error().message, HasSubstr("'o' is missing"));
 }
 
-TEST(SnapshotSectionTest, RejectsEveryTruncation) {
+TEST(StateSectionTest, RejectsEveryTruncation) {
   for (size_t size = 0; size < encode_sections(2).bytes.size(); ++size) {
-    Snapshot snapshot = encode_sections(2);
+    SavedState snapshot = encode_sections(2);
     snapshot.bytes.resize(size);
-    EXPECT_FALSE(SnapshotReader(2, std::move(snapshot)).get_status()) << size;
+    EXPECT_FALSE(StateReader(2, std::move(snapshot)).get_status()) << size;
   }
 }
 

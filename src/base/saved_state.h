@@ -15,7 +15,7 @@
 
 namespace rollfs {
 
-struct Snapshot {
+struct SavedState {
   Bytes bytes;
   std::vector<FileDescriptor> descriptors;
 };
@@ -31,15 +31,15 @@ enum class SectionKind : uint8_t {
 
 // A part of the state that a reader finds by its tag, so that releases can differ in their parts.
 // The layout under a released tag never changes. See docs/design/handover-state.md.
-struct SnapshotSection {
+struct StateSection {
   std::string_view tag;
   SectionKind kind = SectionKind::kOptional;
 };
 
 // The encoded members of a struct, as a tuple of member pointers. Either specialize this, or give
-// the struct a static get_snapshot_fields(). The lists are part of the handover format.
+// the struct a static get_state_fields(). The lists are part of the handover format.
 template <typename T>
-inline constexpr auto kSnapshotFields = T::get_snapshot_fields();
+inline constexpr auto kStateFields = T::get_state_fields();
 
 // The last enumerator of an enumeration that counts from 0. Specialize it.
 template <typename T>
@@ -51,9 +51,9 @@ template <typename T>
 inline constexpr bool kIsPacked = std::same_as<T, std::byte> || std::same_as<T, char>;
 
 template <>
-inline constexpr auto kSnapshotFields<NodeId> = std::tuple(&NodeId::slot, &NodeId::incarnation);
+inline constexpr auto kStateFields<NodeId> = std::tuple(&NodeId::slot, &NodeId::incarnation);
 template <>
-inline constexpr auto kSnapshotFields<ProtocolVersion> =
+inline constexpr auto kStateFields<ProtocolVersion> =
     std::tuple(&ProtocolVersion::major, &ProtocolVersion::minor);
 
 namespace detail {
@@ -73,15 +73,15 @@ concept PackedSequence =
     std::ranges::contiguous_range<T> && kIsPacked<std::ranges::range_value_t<T>>;
 
 // Consecutive bytes and descriptors of one section. The values outside any section have no tag.
-struct SnapshotFragment {
+struct StateFragment {
   std::string tag;
   bool is_critical = false;
   uint64_t size = 0;
   uint32_t descriptor_count = 0;
 
-  static constexpr auto get_snapshot_fields() {
-    return std::tuple(&SnapshotFragment::tag, &SnapshotFragment::is_critical,
-                      &SnapshotFragment::size, &SnapshotFragment::descriptor_count);
+  static constexpr auto get_state_fields() {
+    return std::tuple(&StateFragment::tag, &StateFragment::is_critical, &StateFragment::size,
+                      &StateFragment::descriptor_count);
   }
 };
 
@@ -91,9 +91,9 @@ struct SnapshotFragment {
 // nanoseconds. An optional value follows a bool, and the elements of a container follow their count
 // (4 bytes). Arrays, tuples and structs are their elements in order. From kFirstSectionedFormat on,
 // the values are followed by the list of their fragments and by its size in bytes (4 bytes).
-class SnapshotWriter {
+class StateWriter {
  public:
-  explicit SnapshotWriter(uint32_t format) : format_(format) {}
+  explicit StateWriter(uint32_t format) : format_(format) {}
 
   [[nodiscard]] uint32_t get_format() const { return format_; }
   // Faults in the memory for `size` more bytes, so that writing them takes no page fault.
@@ -110,28 +110,28 @@ class SnapshotWriter {
   // Puts what `write_content` writes into `section`. Calls may be nested; the inner section is
   // independent of the outer one.
   template <std::invocable Function>
-  void write_section(const SnapshotSection& section, Function write_content) {
-    const SnapshotSection outer_section = switch_section(section);
+  void write_section(const StateSection& section, Function write_content) {
+    const StateSection outer_section = switch_section(section);
     write_content();
     switch_section(outer_section);
   }
   template <typename Component>
-  void save_component(const SnapshotSection& section, const Component& component) {
+  void save_component(const StateSection& section, const Component& component) {
     write_section(section, [&] { component.save_state(*this); });
   }
 
   // Fails if a descriptor could not be duplicated.
-  Result<Snapshot> take_snapshot();
+  Result<SavedState> take_state();
 
  private:
   // Ends the current fragment, and returns the previous section.
-  SnapshotSection switch_section(const SnapshotSection& section);
+  StateSection switch_section(const StateSection& section);
 
   void write_bytes(ByteSpan bytes) {
-    if (bytes.size() > snapshot_.bytes.size() - written_size_) [[unlikely]] {
+    if (bytes.size() > state_.bytes.size() - written_size_) [[unlikely]] {
       reserve(std::max(bytes.size(), written_size_));
     }
-    std::ranges::copy(bytes, snapshot_.bytes.data() + written_size_);
+    std::ranges::copy(bytes, state_.bytes.data() + written_size_);
     written_size_ += bytes.size();
   }
 
@@ -167,16 +167,16 @@ class SnapshotWriter {
         write(element);
       }
     } else {
-      std::apply([&](auto... fields) { this->write(value.*fields...); }, kSnapshotFields<T>);
+      std::apply([&](auto... fields) { this->write(value.*fields...); }, kStateFields<T>);
     }
   }
 
   uint32_t format_;
-  Snapshot snapshot_;
-  size_t written_size_ = 0;  // The bytes of `snapshot_` beyond it are reserved.
+  SavedState state_;
+  size_t written_size_ = 0;  // The bytes of `state_` beyond it are reserved.
   Result<> status_;
-  SnapshotSection section_{.kind = SectionKind::kCritical};
-  std::vector<detail::SnapshotFragment> fragments_;
+  StateSection section_{.kind = SectionKind::kCritical};
+  std::vector<detail::StateFragment> fragments_;
   // Where the current fragment begins.
   size_t fragment_offset_ = 0;
   size_t fragment_descriptor_index_ = 0;
@@ -184,11 +184,11 @@ class SnapshotWriter {
 
 // Decodes untrusted input. After the first error every read yields zeros, so a decoder checks
 // get_status() once, before it uses the values.
-class SnapshotReader {
+class StateReader {
  public:
-  SnapshotReader(uint32_t format, Snapshot snapshot);
-  SnapshotReader(const SnapshotReader&) = delete;
-  SnapshotReader& operator=(const SnapshotReader&) = delete;
+  StateReader(uint32_t format, SavedState state);
+  StateReader(const StateReader&) = delete;
+  StateReader& operator=(const StateReader&) = delete;
 
   [[nodiscard]] uint32_t get_format() const { return format_; }
 
@@ -207,12 +207,11 @@ class SnapshotReader {
   size_t read_count();
   FileDescriptor read_descriptor();
 
-  [[nodiscard]] bool has_section(const SnapshotSection& section) const;
+  [[nodiscard]] bool has_section(const StateSection& section) const;
   // Calls `read_content`, which must read all of `section`, and returns its result: void or
   // Result<>. Skips the call if the section is missing, unless it is mandatory, which is an error.
   template <std::invocable Function>
-  std::invoke_result_t<Function> read_section(const SnapshotSection& section,
-                                              Function read_content) {
+  std::invoke_result_t<Function> read_section(const StateSection& section, Function read_content) {
     if (!has_section(section) && section.kind != SectionKind::kMandatory) {
       return std::invoke_result_t<Function>();
     }
@@ -221,7 +220,7 @@ class SnapshotReader {
     return read_content();
   }
   template <typename Component>
-  auto restore_component(const SnapshotSection& section, Component& component) {
+  auto restore_component(const StateSection& section, Component& component) {
     return read_section(section, [&] { return component.restore_state(*this); });
   }
 
@@ -249,7 +248,7 @@ class SnapshotReader {
   };
 
   void split_sections();
-  void enter_section(const SnapshotSection& section);
+  void enter_section(const StateSection& section);
   void enter_next_fragment();
   void record_violation(std::string_view violation);
 
@@ -293,7 +292,7 @@ class SnapshotReader {
     } else if constexpr (std::ranges::sized_range<T>) {
       read_elements(value);
     } else {
-      std::apply([&](auto... fields) { this->read_into(value.*fields...); }, kSnapshotFields<T>);
+      std::apply([&](auto... fields) { this->read_into(value.*fields...); }, kStateFields<T>);
     }
   }
 
@@ -309,7 +308,7 @@ class SnapshotReader {
   }
 
   uint32_t format_;
-  Snapshot snapshot_;
+  SavedState state_;
   std::map<std::string, SectionInput, std::less<>> sections_;  // By tag.
   SectionInput* input_ = &sections_[""];
   std::string violation_;  // The first error, with its offset.

@@ -1,4 +1,4 @@
-#include "membership/quarantine/keeper.h"
+#include "membership/quarantine/manager.h"
 
 #include "base/copy_bytes.h"
 #include "base/log.h"
@@ -13,7 +13,7 @@
 namespace rollfs {
 namespace {
 
-// A successor of the keeper extends the quarantines by at most this.
+// A successor of the manager extends the quarantines by at most this.
 constexpr Duration kClockCommitInterval = 5min;
 constexpr int kImmediateAttemptCount = 3;
 // The first round moves the redirections home, and the second one frees their spare space.
@@ -47,14 +47,14 @@ Task<Result<Buffer>> read_moved_content(BlockDevice& disk, const Superblock& sup
 
 }  // namespace
 
-QuarantineKeeper::QuarantineKeeper(EventLoop& loop, BlockDevice& disk, const Superblock& superblock,
-                                   Callbacks callbacks)
+QuarantineManager::QuarantineManager(EventLoop& loop, BlockDevice& disk,
+                                     const Superblock& superblock, Callbacks callbacks)
     : loop_(loop), disk_(disk), superblock_(superblock), callbacks_(std::move(callbacks)) {
   tasks_.spawn(run());
   tasks_.spawn(run_clock());
 }
 
-Task<> QuarantineKeeper::execute_request(QuarantineRequest request) {
+Task<> QuarantineManager::execute_request(QuarantineRequest request) {
   const auto pending = std::make_shared<PendingRequest>(
       PendingRequest{std::move(request), get_quarantine_time() + kQuarantineDuration});
   requests_.push_back(pending);
@@ -64,7 +64,7 @@ Task<> QuarantineKeeper::execute_request(QuarantineRequest request) {
   }
 }
 
-Task<> QuarantineKeeper::run() {
+Task<> QuarantineManager::run() {
   if (std::ranges::any_of(callbacks_.get_view().quarantine.redirections, &Redirection::is_moving)) {
     count_probe("quarantine.round_inherited");
     co_await callbacks_.commit_change([](View& next) { finish_moves(next, {{0, UINT64_MAX}}); });
@@ -84,7 +84,7 @@ Task<> QuarantineKeeper::run() {
   }
 }
 
-Task<> QuarantineKeeper::run_clock() {
+Task<> QuarantineManager::run_clock() {
   while (true) {
     co_await sleep_for(loop_, 1s);
     if ((!callbacks_.get_view().quarantine.is_empty() || !requests_.empty()) &&
@@ -95,11 +95,11 @@ Task<> QuarantineKeeper::run_clock() {
   }
 }
 
-std::chrono::seconds QuarantineKeeper::get_quarantine_time() const {
+std::chrono::seconds QuarantineManager::get_quarantine_time() const {
   return callbacks_.get_view().quarantine.time + uncommitted_time_;
 }
 
-bool QuarantineKeeper::is_round_due() const {
+bool QuarantineManager::is_round_due() const {
   const Quarantine& quarantine = callbacks_.get_view().quarantine;
   const std::chrono::seconds time = get_quarantine_time();
   const auto is_due = [&](const auto& request) {
@@ -115,7 +115,7 @@ bool QuarantineKeeper::is_round_due() const {
          uncommitted_time_ >= kClockCommitInterval;
 }
 
-Task<std::vector<DiskRange>> QuarantineKeeper::run_round(const Batch& batch) {
+Task<std::vector<DiskRange>> QuarantineManager::run_round(const Batch& batch) {
   std::vector<DiskRange> failed_ranges;
   co_await callbacks_.commit_change([&](View& next) { failed_ranges = start_round(next, batch); });
   std::vector<Task<Result<>>> copies;
@@ -135,7 +135,7 @@ Task<std::vector<DiskRange>> QuarantineKeeper::run_round(const Batch& batch) {
   co_return merge_ranges(std::move(failed_ranges));
 }
 
-std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& batch) {
+std::vector<DiskRange> QuarantineManager::start_round(View& next, const Batch& batch) {
   if (!has_feature(next.active_version, kQuarantineFeature)) {
     return {};
   }
@@ -166,8 +166,8 @@ std::vector<DiskRange> QuarantineKeeper::start_round(View& next, const Batch& ba
 }
 
 // A copy that may have been repeated has made its destination useless.
-Task<Result<>> QuarantineKeeper::copy_range(Redirection move,
-                                            std::vector<DiskRange>& failed_ranges) {
+Task<Result<>> QuarantineManager::copy_range(Redirection move,
+                                             std::vector<DiskRange>& failed_ranges) {
   const Result<Buffer> content = co_await read_moved_content(disk_, superblock_, move);
   const TimePoint issue_time = loop_.get_time();
   if (!content || !co_await disk_.write(move.destination, {*content}, Durability::kDurable) ||
@@ -179,8 +179,8 @@ Task<Result<>> QuarantineKeeper::copy_range(Redirection move,
   co_return {};
 }
 
-void QuarantineKeeper::record_attempt(PendingRequest& request,
-                                      const std::vector<DiskRange>& failed_ranges) {
+void QuarantineManager::record_attempt(PendingRequest& request,
+                                       const std::vector<DiskRange>& failed_ranges) {
   std::vector<DiskRange> remainder;
   for (const DiskRange& range : request.remainder.redirected_ranges) {
     std::ranges::copy(find_overlaps(failed_ranges, range), std::back_inserter(remainder));

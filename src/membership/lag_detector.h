@@ -11,12 +11,12 @@ namespace rollfs {
 // Compares each heartbeat with those of the majority, so a slowness that most members share counts
 // against none. No single failure, however long, leads to a verdict. Reads no clock, and its
 // decisions affect latency, never safety.
-class LagJudge {
+class LagDetector {
  public:
   // Call it for each heartbeat that was read or issued, whether or not it has changed.
   void record_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   // Scores the heartbeats that have changed since the previous call.
-  void judge_members(const View& view, TimePoint now);
+  void classify_members(const View& view, TimePoint now);
 
   [[nodiscard]] LagCause get_demotion_cause(NodeId id) const;
   [[nodiscard]] std::optional<EvictionCause> find_eviction_cause(NodeId id) const;

@@ -1,4 +1,4 @@
-#include "membership/lag_judge.h"
+#include "membership/lag_detector.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -12,9 +12,9 @@ constexpr LagReport kPrompt{.disk_latency = 1ms};
 constexpr LagReport kStopped{.run_delay = 300ms};
 
 // Member 0 coordinates.
-class LagJudgeTest : public testing::Test {
+class LagDetectorTest : public testing::Test {
  protected:
-  LagJudgeTest() {
+  LagDetectorTest() {
     for (SlotIndex slot = 0; slot < 5; ++slot) {
       view_.members.push_back({.id = get_id(slot)});
     }
@@ -33,15 +33,15 @@ class LagJudgeTest : public testing::Test {
           write_times_.at(slot) = now_;
           ++sequences_.at(slot);
         }
-        judge_.record_heartbeat(
+        detector_.record_heartbeat(
             {.id = member.id, .sequence = sequences_.at(slot), .lag = reports_[slot]}, now_);
       }
-      judge_.judge_members(view_, now_);
+      detector_.classify_members(view_, now_);
       for (const Member& member : view_.members) {
-        if (const auto cause = judge_.find_eviction_cause(member.id)) {
+        if (const auto cause = detector_.find_eviction_cause(member.id)) {
           evictions_.emplace(member.id.slot, *cause);
         }
-        was_anyone_demoted_ |= judge_.get_demotion_cause(member.id) != LagCause::kNone;
+        was_anyone_demoted_ |= detector_.get_demotion_cause(member.id) != LagCause::kNone;
       }
     }
   }
@@ -49,7 +49,7 @@ class LagJudgeTest : public testing::Test {
   using Evictions = std::map<SlotIndex, EvictionCause>;
 
   View view_;
-  LagJudge judge_;
+  LagDetector detector_;
   TimePoint now_;
   std::vector<std::optional<LagReport>> reports_{5, kPrompt};
   std::array<Duration, 5> periods_{};
@@ -59,30 +59,30 @@ class LagJudgeTest : public testing::Test {
   bool was_anyone_demoted_ = false;
 };
 
-TEST_F(LagJudgeTest, DemotesAnOutlierAndRestoresItWithHysteresis) {
+TEST_F(LagDetectorTest, DemotesAnOutlierAndRestoresItWithHysteresis) {
   reports_[3] = {.disk_latency = 100ms};
   run_for(2s);
   EXPECT_FALSE(was_anyone_demoted_);
   run_for(60s);
   reports_[3] = kPrompt;
   run_for(4s);
-  EXPECT_EQ(judge_.get_demotion_cause(get_id(3)), LagCause::kSlowDisk);
+  EXPECT_EQ(detector_.get_demotion_cause(get_id(3)), LagCause::kSlowDisk);
   run_for(1s);
-  EXPECT_EQ(judge_.get_demotion_cause(get_id(3)), LagCause::kNone);
+  EXPECT_EQ(detector_.get_demotion_cause(get_id(3)), LagCause::kNone);
   EXPECT_EQ(evictions_, Evictions());
 }
 
-TEST_F(LagJudgeTest, DemotesButKeepsAMemberWithLongRoundTrips) {
+TEST_F(LagDetectorTest, DemotesButKeepsAMemberWithLongRoundTrips) {
   std::fill(reports_.begin() + 1, reports_.end(), LagReport{.round_trip_time = 200ms});
   run_for(60s);
   EXPECT_FALSE(was_anyone_demoted_);
   reports_[1] = reports_[2] = kPrompt;
   run_for(60s);
-  EXPECT_EQ(judge_.get_demotion_cause(get_id(3)), LagCause::kSlowLink);
+  EXPECT_EQ(detector_.get_demotion_cause(get_id(3)), LagCause::kSlowLink);
   EXPECT_EQ(evictions_, Evictions());
 }
 
-TEST_F(LagJudgeTest, IgnoresALagThatIsSmallOrCloseToThatOfTheOthers) {
+TEST_F(LagDetectorTest, IgnoresALagThatIsSmallOrCloseToThatOfTheOthers) {
   reports_[3] = {.disk_latency = 49ms, .run_delay = 24ms};
   run_for(30s);
   reports_.assign(5, LagReport{.run_delay = 40ms});
@@ -92,7 +92,7 @@ TEST_F(LagJudgeTest, IgnoresALagThatIsSmallOrCloseToThatOfTheOthers) {
   EXPECT_EQ(evictions_, Evictions());
 }
 
-TEST_F(LagJudgeTest, EvictsAMinorityButNoMajority) {
+TEST_F(LagDetectorTest, EvictsAMinorityButNoMajority) {
   reports_[2] = reports_[3] = reports_[4] = kStopped;
   run_for(60s);
   EXPECT_FALSE(was_anyone_demoted_);
@@ -104,7 +104,7 @@ TEST_F(LagJudgeTest, EvictsAMinorityButNoMajority) {
             (Evictions{{3, EvictionCause::kMostlyStopped}, {4, EvictionCause::kMostlyStopped}}));
 }
 
-TEST_F(LagJudgeTest, SilentMembersAndThoseWithoutAReportAreNoEvidence) {
+TEST_F(LagDetectorTest, SilentMembersAndThoseWithoutAReportAreNoEvidence) {
   periods_[1] = periods_[2] = 1h;
   reports_[3].reset();
   reports_[4] = kStopped;
@@ -112,7 +112,7 @@ TEST_F(LagJudgeTest, SilentMembersAndThoseWithoutAReportAreNoEvidence) {
   EXPECT_EQ(evictions_, Evictions());
 }
 
-TEST_F(LagJudgeTest, TwoLongFailuresDoNotEvictButThreeDo) {
+TEST_F(LagDetectorTest, TwoLongFailuresDoNotEvictButThreeDo) {
   periods_[3] = 14s;
   run_for(28s);
   EXPECT_FALSE(was_anyone_demoted_);
@@ -123,7 +123,7 @@ TEST_F(LagJudgeTest, TwoLongFailuresDoNotEvictButThreeDo) {
 
 // Expected failure: a known issue. HeartbeatWriter reads an overtaking heartbeat back before it
 // issues the next one, which the judge then observes 1.5 s later.
-TEST_F(LagJudgeTest, TwoFailuresWithOverlappingHeartbeatsDoNotEvict) {
+TEST_F(LagDetectorTest, TwoFailuresWithOverlappingHeartbeatsDoNotEvict) {
   for (const Duration period : {6000ms, 1500ms, 6000ms, 1500ms}) {
     periods_[3] = period;
     run_for(period);
@@ -131,15 +131,15 @@ TEST_F(LagJudgeTest, TwoFailuresWithOverlappingHeartbeatsDoNotEvict) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evictions_, Evictions()), "evictions_");
 }
 
-TEST_F(LagJudgeTest, DemotesButKeepsAMemberThatItsOwnLoadSlows) {
+TEST_F(LagDetectorTest, DemotesButKeepsAMemberThatItsOwnLoadSlows) {
   reports_[0] = {.disk_latency = 900ms, .is_disk_busy = true};
   reports_[3] = {.run_delay = 300ms, .is_cpu_busy = true};
   run_for(60s);
-  EXPECT_EQ(judge_.get_demotion_cause(get_id(3)), LagCause::kSlowProcess);
+  EXPECT_EQ(detector_.get_demotion_cause(get_id(3)), LagCause::kSlowProcess);
   EXPECT_EQ(evictions_, Evictions());
 }
 
-TEST_F(LagJudgeTest, BlamesTheCoordinatorForItsLinksOnlyIfTheOthersWork) {
+TEST_F(LagDetectorTest, SuspectsTheCoordinatorForItsLinksOnlyIfTheOthersWork) {
   reports_.assign(5, LagReport{.coordinator_delay = 1s, .has_failed_peer_link = true});
   reports_[0] = {.has_failed_peer_link = true};
   run_for(60s);
@@ -149,7 +149,7 @@ TEST_F(LagJudgeTest, BlamesTheCoordinatorForItsLinksOnlyIfTheOthersWork) {
   EXPECT_EQ(evictions_, (Evictions{{0, EvictionCause::kFlappingLink}}));
 }
 
-TEST_F(LagJudgeTest, BlamesNoLinkWhileTheCoordinatorLagsOrTheLinkIsDown) {
+TEST_F(LagDetectorTest, SuspectsNoLinkWhileTheCoordinatorLagsOrTheLinkIsDown) {
   reports_[3] = {.coordinator_delay = 3s};
   run_for(30s);
   reports_[0] = {.run_delay = 1s, .is_cpu_busy = true};

@@ -3,13 +3,13 @@
 
 #include <map>
 
+#include "format/eviction_cause.h"
 #include "format/heartbeat.h"
-#include "format/verdicts.h"
 
 namespace rollfs {
 
 // Runs on the coordinator. Reads no clock, and its decisions affect latency, never safety.
-class StallJudge {
+class StallDetector {
  public:
   static constexpr Duration kStuckTimeout = 14s;
   // Follows the StallReport::kMinAge after which the waits are reported.
@@ -27,8 +27,8 @@ class StallJudge {
   };
 
   // `is_disturbed` is true during a failure, a recovery or a version change, which explain waits.
-  std::optional<Verdict> judge_stalls(const Reports& reports, size_t member_count,
-                                      bool is_disturbed, TimePoint now);
+  std::optional<Verdict> detect_stalls(const Reports& reports, size_t member_count,
+                                       bool is_disturbed, TimePoint now);
   // Follows the eviction of a victim.
   void record_eviction(TimePoint now) { eviction_times_.push_back(now); }
 

@@ -1,4 +1,4 @@
-#include "membership/lag_judge.h"
+#include "membership/lag_detector.h"
 
 #include <algorithm>
 
@@ -40,7 +40,7 @@ EvictionCause to_eviction_cause(LagCause cause) {
 
 }  // namespace
 
-void LagJudge::record_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
+void LagDetector::record_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (!heartbeat.lag) {
     records_.erase(heartbeat.id);
     return;
@@ -62,7 +62,7 @@ void LagJudge::record_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   }
 }
 
-void LagJudge::judge_members(const View& view, TimePoint now) {
+void LagDetector::classify_members(const View& view, TimePoint now) {
   std::erase_if(records_,
                 [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   const Baseline baseline = compute_baseline(view, now);
@@ -84,7 +84,7 @@ void LagJudge::judge_members(const View& view, TimePoint now) {
   }
 }
 
-LagJudge::Baseline LagJudge::compute_baseline(const View& view, TimePoint now) const {
+LagDetector::Baseline LagDetector::compute_baseline(const View& view, TimePoint now) const {
   // A member without a report proves nothing, so it counts as slow.
   const size_t member_count = view.members.size();
   std::vector<Duration> local_lags(member_count - records_.size(), Duration::max());
@@ -110,8 +110,8 @@ LagJudge::Baseline LagJudge::compute_baseline(const View& view, TimePoint now) c
 }
 
 // A process that does not run delays its commands and messages too, so that symptom comes first.
-LagJudge::Symptom LagJudge::find_symptom(const Record& record, Duration link_delay,
-                                         bool is_coordinator, const Timeouts& timeouts) {
+LagDetector::Symptom LagDetector::find_symptom(const Record& record, Duration link_delay,
+                                               bool is_coordinator, const Timeouts& timeouts) {
   const LagReport& report = record.report;
   // Once heartbeats overtake each other, their period is the better measure.
   const Duration period = std::max(record.period, record.issue_period);
@@ -138,7 +138,7 @@ LagJudge::Symptom LagJudge::find_symptom(const Record& record, Duration link_del
   return {LagCause::kSlowDisk, latency, loses_lease || delays_recoveries, report.is_disk_busy};
 }
 
-void LagJudge::update_demotion(Record& record, LagCause cause) {
+void LagDetector::update_demotion(Record& record, LagCause cause) {
   const Duration step = std::min(record.period, kMaxDemotionStep);
   record.demotion_score = std::clamp<Duration>(
       record.demotion_score + (cause == LagCause::kNone ? -step : step), 0s, kMaxDemotionScore);
@@ -150,8 +150,8 @@ void LagJudge::update_demotion(Record& record, LagCause cause) {
   }
 }
 
-void LagJudge::update_eviction(Record& record, const Symptom& symptom, bool is_outlier,
-                               const Timeouts& timeouts) {
+void LagDetector::update_eviction(Record& record, const Symptom& symptom, bool is_outlier,
+                                  const Timeouts& timeouts) {
   // One failure adds a lease and a heartbeat interval at most, so it takes three.
   const Duration limit = (2 * timeouts.lease) + (3 * timeouts.heartbeat_interval);
   // A long failure of a link has its own timeout.
@@ -170,24 +170,24 @@ void LagJudge::update_eviction(Record& record, const Symptom& symptom, bool is_o
   }
 }
 
-LagCause LagJudge::get_demotion_cause(NodeId id) const {
+LagCause LagDetector::get_demotion_cause(NodeId id) const {
   const auto entry = records_.find(id);
   return entry == records_.end() ? LagCause::kNone : entry->second.demotion_cause;
 }
 
-std::optional<EvictionCause> LagJudge::find_eviction_cause(NodeId id) const {
+std::optional<EvictionCause> LagDetector::find_eviction_cause(NodeId id) const {
   const auto entry = records_.find(id);
   return entry == records_.end() ? std::nullopt : entry->second.eviction_cause;
 }
 
-std::string LagJudge::describe_lag(NodeId id) const {
+std::string LagDetector::describe_lag(NodeId id) const {
   const LagReport report = records_.contains(id) ? records_.at(id).report : LagReport{};
   return fmt::format("disk latency {} ms, run delay {} ms, link delay {} ms",
                      report.disk_latency / 1ms, report.run_delay / 1ms,
                      report.coordinator_delay / 1ms);
 }
 
-bool LagJudge::has_severe_lag(NodeId id) const {
+bool LagDetector::has_severe_lag(NodeId id) const {
   const auto entry = records_.find(id);
   return entry != records_.end() && entry->second.has_severe_lag;
 }

@@ -9,10 +9,10 @@
 
 namespace rollfs {
 
-// Works in rounds. A view starts the moves, every member stops accessing their ranges, the keeper
+// Works in rounds. A view starts the moves, every member stops accessing their ranges, the manager
 // copies them, and a second view has their new locations. A successor cancels an unfinished round,
 // and the members repeat their requests.
-class QuarantineKeeper {
+class QuarantineManager {
  public:
   struct Callbacks {
     std::function<const View&()> get_view;
@@ -23,8 +23,8 @@ class QuarantineKeeper {
     std::function<bool()> is_disk_working;
   };
 
-  QuarantineKeeper(EventLoop& loop, BlockDevice& disk, const Superblock& superblock,
-                   Callbacks callbacks);
+  QuarantineManager(EventLoop& loop, BlockDevice& disk, const Superblock& superblock,
+                    Callbacks callbacks);
 
   // Returns once every member respects the quarantine of the ranges. For those that cannot be
   // moved, it instead waits for kQuarantineDuration.
