@@ -37,6 +37,7 @@ find_package(tl-expected REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
+include(cmake/compiler_cache.cmake)
 include(cmake/profile.cmake)
 include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)

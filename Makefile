@@ -6,12 +6,23 @@ SANITIZERS ?=
 PROFILE = $(if $(SANITIZERS),none,use)
 JOBS ?= $(shell scripts/count-jobs.sh)
 BUILD_DIRECTORY := build/$(if $(SANITIZERS),sanitized,release)
-CTEST := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+OPTIMIZATION := -O2 -g
+CTEST = ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build package test-package test test-simulated fuzz profile demo lint format clean configure build-all
+.PHONY: build quick package test-package test test-simulated fuzz profile demo lint format clean configure build-all
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target rollfs
+
+# Builds only TARGETS, with little optimization, and runs the tests whose names match TESTS.
+# Example: make quick TARGETS=fs_test TESTS=OrphanTest
+TARGETS ?= rollfs
+quick: BUILD_DIRECTORY := build/quick
+quick: PROFILE := none
+quick: OPTIMIZATION := -O1 -gline-tables-only
+quick: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target $(TARGETS)
+	$(if $(TESTS),$(CTEST) --tests-regex '$(TESTS)')
 
 package: PACKAGE_GROUPS := package
 package: build
@@ -82,7 +93,8 @@ configure:
 	  $(if $(SANITIZERS)$(filter generate,$(PROFILE)),instrumentation)
 	@scripts/remove-stale-headers.sh $(BUILD_DIRECTORY)
 	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 \
-	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DROLLFS_SANITIZERS=$(SANITIZERS) -DROLLFS_PROFILE=$(PROFILE)
+	  -DCMAKE_BUILD_TYPE=RelWithDebInfo -DCMAKE_CXX_FLAGS_RELWITHDEBINFO='$(OPTIMIZATION) -DNDEBUG' \
+	  -DROLLFS_SANITIZERS=$(SANITIZERS) -DROLLFS_PROFILE=$(PROFILE)
 
 build-all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)

@@ -2,6 +2,7 @@
 # Builds the rollfs executable of an earlier release from its commit in releases.txt.
 # Usage: build-release.sh VERSION OUTPUT_EXECUTABLE
 # Copies rollfs-VERSION from $ROLLFS_RELEASE_DIRECTORY instead, if that is set.
+# Keeps each build in $XDG_CACHE_HOME/rollfs, or ~/.cache/rollfs, for all checkouts.
 set -euo pipefail
 (($# == 2)) || { echo "usage: $0 VERSION OUTPUT_EXECUTABLE" >&2 && exit 2; }
 
@@ -11,6 +12,11 @@ commit=$(awk -v version="$1" '$1 == version { print $NF }' "$repository/releases
 
 if [[ -n ${ROLLFS_RELEASE_DIRECTORY:-} ]]; then
   exec install -D "$ROLLFS_RELEASE_DIRECTORY/rollfs-$1" "$2"
+fi
+
+cached_executable=${XDG_CACHE_HOME:-${HOME:-/tmp}/.cache}/rollfs/rollfs-$commit
+if [[ -x $cached_executable ]]; then
+  exec install -D "$cached_executable" "$2"
 fi
 
 if ! git -C "$repository" cat-file -e "$commit" 2>/dev/null; then
@@ -27,3 +33,5 @@ cmake -S "$work_directory" -B "$work_directory/build" -G Ninja --log-level=WARNI
 cmake --build "$work_directory/build" --parallel "${JOBS:-$("$repository/scripts/count-jobs.sh")}" \
   --target rollfs -- --quiet
 install -D "$work_directory/build/rollfs" "$2"
+install -D "$2" "$cached_executable.$$"
+mv "$cached_executable.$$" "$cached_executable"

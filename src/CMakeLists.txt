@@ -32,3 +32,7 @@ add_layer(cli rollfs_cluster rollfs_daemon rollfs_disk_server rollfs_floor rollf
 
 add_executable(rollfs cli/main.cpp)
 target_link_libraries(rollfs PRIVATE rollfs_cli)
+# Debuggers and profilers find rollfs.debug beside the executable.
+add_custom_command(TARGET rollfs POST_BUILD WORKING_DIRECTORY $<TARGET_FILE_DIR:rollfs>
+                   COMMAND ${CMAKE_OBJCOPY} --only-keep-debug rollfs rollfs.debug
+                   COMMAND ${CMAKE_OBJCOPY} --strip-debug --add-gnu-debuglink=rollfs.debug rollfs)
