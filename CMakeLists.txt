@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rollfs VERSION 1.3.1 LANGUAGES CXX)
+project(rollfs VERSION 1.4.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "rollfs requires clang 19 or newer (g++ 12 miscompiles coroutines); found "

@@ -46,6 +46,7 @@ endif()
 add_release(1.2.0)
 add_release(1.2.1)
 add_release(1.3.0)
+add_release(1.3.1)
 
 add_library(lagging_clock MODULE mount/lagging_clock/main.cpp)
 add_scenarios(regressions)

@@ -40,8 +40,10 @@ inline constexpr ProtocolFeature kSlowMemberFeature{kProtocol13};
 // Every peer connection is encrypted, and the secret can be rotated.
 inline constexpr ProtocolFeature kEncryptionFeature{kProtocol13};
 
+inline constexpr ProtocolVersion kProtocol14{.major = 1, .minor = 4};
+
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13};
+inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13, kProtocol14};
 
 // No node of this binary speaks these, but a cold start migrates a volume that was left at one.
 inline constexpr auto kRetiredVersions = std::to_array<ProtocolVersion>({{1, 0}, {1, 1}});

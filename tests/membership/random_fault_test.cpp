@@ -89,10 +89,10 @@ void run_schedule(uint64_t seed) {
   while (cluster.get_node(coordinator_index).get_id() != cluster.get_view(0).coordinator) {
     ++coordinator_index;
   }
-  const auto demotion backoff = kMaxDemotionBackoff / clock_rates.at(coordinator_index);
+  const auto demotion_backoff = kMaxDemotionBackoff / clock_rates.at(coordinator_index);
   ASSERT_TRUE(cluster.wait_until(
       [&] { return std::ranges::none_of(cluster.get_view(0).members, &Member::is_suspect); },
-      std::chrono::duration_cast<Duration>(demotion backoff) + 1s));
+      std::chrono::duration_cast<Duration>(demotion_backoff) + 1s));
   const uint64_t epoch = cluster.get_view(0).epoch;
   cluster.run_for(20s);
   EXPECT_EQ(cluster.read_view().epoch, epoch);
