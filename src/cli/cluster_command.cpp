@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "cli/fsck_command.h"
 #include "cli/parsed_option.h"
+#include "cli/port_options.h"
 #include "format/superblock.h"
 #include "tools/cluster/chaos.h"
 #include "tools/cluster/faults.h"
@@ -112,6 +113,17 @@ Result<> run_slow_disk(const ClusterArguments& arguments) {
   return set_disk_path_latency(cluster, arguments.get_optional_node(), arguments.latency);
 }
 
+Result<> run_limit_disk(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  return set_disk_limits(cluster, arguments.cluster.disk_limits);
+}
+
+Result<> run_disk_stats(const ClusterArguments& arguments) {
+  const ClusterDirectory cluster = TRY(open_cluster(arguments, Access::kShared));
+  print_disk_statistics(TRY(get_disk_statistics(cluster)));
+  return {};
+}
+
 // Locks the directory only meanwhile, so that the fault does not delay `cluster down`.
 Result<std::unique_ptr<PeriodicFault>> start_periodic_fault(const ClusterArguments& arguments,
                                                             PeriodicFaultKind kind) {
@@ -192,11 +204,13 @@ class ClusterParser {
         ->check(CLI::Range(1U, kNewestFormat));
     add_parsed_option(up, "--disk-latency", options.disk_latency, parse_duration,
                       "Added to each disk command (default 500us)");
+    add_limit_options(up, "--disk-", options.disk_limits);
     add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,
                       "Added to each round trip between nodes (default 200us)");
     up.add_option("--disk", options.remote_disk_url,
                   "tcp://HOST:PORT of a running stand-in with a volume, instead of a new one")
-        ->excludes("--size", "--acl", "--format", "--disk-latency");
+        ->excludes("--size", "--acl", "--format", "--disk-latency", "--disk-bandwidth",
+                   "--disk-iops");
     up.add_option("--first-node", options.first_node,
                   "Number in the name of node 0, so that the names differ between machines")
         ->needs("--disk")
@@ -234,6 +248,10 @@ class ClusterParser {
                       "At most 10s; 0s ends the fault")
         ->required();
     add_index_option(slow, "--node", "Affect only this node");
+
+    add_limit_options(add_command("limit-disk", "Replace both limits of the disk", run_limit_disk),
+                      "--", arguments_->cluster.disk_limits);
+    add_command("disk-stats", "Print the counters of the disk as JSON", run_disk_stats);
 
     add_cycle_options(add_command("periodic-pause", "Pause and resume a node in a cycle",
                                   run_periodic_fault<PeriodicFaultKind::kPause>));

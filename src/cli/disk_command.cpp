@@ -7,6 +7,7 @@
 #include "base/parse.h"
 #include "cli/disk_check_command.h"
 #include "cli/parsed_option.h"
+#include "cli/port_options.h"
 #include "disk/control_client.h"
 #include "runtime/reactor.h"
 #include "tools/disk_server/disk_server.h"
@@ -31,29 +32,63 @@ Result<> serve_disk(const DiskServerOptions& options) {
   return {};
 }
 
-struct GrowArguments {
+// Each subcommand sets the fields that it uses.
+struct ControlArguments {
   std::string url;
-  uint64_t size = 0;
   std::string key_file;
+  uint64_t size = 0;
+  PortLimits limits;
 };
 
-Result<> run_disk_grow(const GrowArguments& arguments) {
+using ControlRequest = Task<Result<>> (*)(DiskControlClient&, const ControlArguments&);
+
+template <ControlRequest kRequest>
+Result<> run_control_request(const ControlArguments& arguments) {
   const std::unique_ptr<Reactor> reactor = TRY(Reactor::create());
   DiskControlClient client(reactor->get_environment(), arguments.url, arguments.key_file);
-  return reactor->run(client.grow_disk(arguments.size));
+  return reactor->run(kRequest(client, arguments));
 }
 
-void add_disk_grow_command(CLI::App& disk, CommandAction& action) {
-  const auto arguments = std::make_shared<GrowArguments>();
-  CLI::App* command = disk.add_subcommand("grow", "Enlarge the image of a running stand-in");
-  command->add_option("URL", arguments->url, "tcp://HOST:PORT")->required();
-  add_parsed_option(*command, "--size", arguments->size, parse_size,
+Task<Result<>> request_growth(DiskControlClient& client, const ControlArguments& arguments) {
+  return client.grow_disk(arguments.size);
+}
+
+Task<Result<>> request_limits(DiskControlClient& client, const ControlArguments& arguments) {
+  return client.set_limits(arguments.limits);
+}
+
+Task<Result<>> request_statistics(DiskControlClient& client,
+                                  const ControlArguments& /*arguments*/) {
+  print_disk_statistics(CO_TRY(co_await client.get_statistics()));
+  co_return {};
+}
+
+void add_control_commands(CLI::App& disk, CommandAction& action) {
+  const auto arguments = std::make_shared<ControlArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               Result<> (*run)(const ControlArguments&)) -> CLI::App& {
+    CLI::App& command = *disk.add_subcommand(name, description);
+    command.add_option("URL", arguments->url, "tcp://HOST:PORT")->required();
+    command.add_option("--key-file", arguments->key_file,
+                       "File with the access key (default: $ROLLFS_DISK_KEY_FILE)");
+    bind_action(command, action, run, arguments);
+    return command;
+  };
+  CLI::App& grow = add_command("grow", "Enlarge the image of a running stand-in",
+                               run_control_request<request_growth>);
+  add_parsed_option(grow, "--size", arguments->size, parse_size,
                     "New size, which a later `disk serve` needs too")
       ->required();
-  command->add_option("--key-file", arguments->key_file,
-                      "File with the access key (default: $ROLLFS_DISK_KEY_FILE)");
-  command->footer("Example:\n  rollfs disk grow tcp://127.0.0.1:7600 --size 400T");
-  bind_action(*command, action, run_disk_grow, arguments);
+  grow.footer("Example:\n  rollfs disk grow tcp://127.0.0.1:7600 --size 400T");
+
+  CLI::App& limit = add_command("limit", "Replace both limits of a running stand-in",
+                                run_control_request<request_limits>);
+  add_limit_options(limit, "--", arguments->limits);
+  limit.footer("Example:\n  rollfs disk limit tcp://127.0.0.1:7600 --bandwidth 200M --iops 20K");
+
+  add_command("stats", "Print the counters of a running stand-in as JSON",
+              run_control_request<request_statistics>)
+      .footer("Example:\n  rollfs disk stats tcp://127.0.0.1:7600");
 }
 
 }  // namespace
@@ -63,7 +98,7 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
   CLI::App* disk = app.add_subcommand("disk", "Check a shared disk, or run the stand-in for one");
   disk->require_subcommand(1);
   add_disk_check_command(*disk, action);
-  add_disk_grow_command(*disk, action);
+  add_control_commands(*disk, action);
   CLI::App* command = disk->add_subcommand("serve", "Serve a sparse image over TCP until SIGTERM");
   command
       ->add_option("IMAGE_DIRECTORY", options->image_directory,
@@ -84,6 +119,7 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
                     "Delay of every command, such as 500us");
   add_parsed_option(*command, "--jitter", options->jitter, parse_duration,
                     "Maximum additional random delay of every command");
+  add_limit_options(*command, "--", options->limits);
   command
       ->add_option("--threads", options->thread_count,
                    "Threads for small commands, and as many again for bulk transfers")

@@ -38,6 +38,13 @@ Task<Result<>> DiskControlClient::set_path_latency(Duration latency, std::string
                       std::move(label));
 }
 
+Task<Result<>> DiskControlClient::set_limits(PortLimits limits) {
+  return inject_fault({.opcode = DiskOpcode::kSetLimits,
+                       .argument = limits.byte_count,
+                       .size = limits.command_count},
+                      {});
+}
+
 Task<Result<>> DiskControlClient::inject_power_loss() {
   return inject_fault({.opcode = DiskOpcode::kInjectPowerLoss}, {});
 }

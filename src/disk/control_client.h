@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "disk/port_limits.h"
 #include "disk/protocol.h"
 #include "runtime/environment.h"
 
@@ -26,6 +27,8 @@ class DiskControlClient {
   Task<Result<>> set_latency(Duration latency, Duration jitter);
   // Delays each command of `label` by `latency`, in addition to set_latency().
   Task<Result<>> set_path_latency(Duration latency, std::string label = {});
+  // Also applies to the commands that wait for the port.
+  Task<Result<>> set_limits(PortLimits limits);
   // Loses, reorders and tears the writes that are not durable, and closes every connection.
   // Reservations persist, and the disk is available again at once.
   Task<Result<>> inject_power_loss();

@@ -1,7 +1,9 @@
 // Counters of the disk stand-in.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 
 namespace rollfs {
 
@@ -18,5 +20,24 @@ struct DiskStatistics {
   uint64_t power_loss_count = 0;
   uint64_t initiator_count = 0;  // Initiators that are connected now.
 };
+
+struct DiskStatisticsField {
+  std::string_view name;
+  uint64_t DiskStatistics::* counter;
+};
+
+// In the order of the wire format.
+inline constexpr auto kDiskStatisticsFields = std::to_array<DiskStatisticsField>({
+    {"read_count", &DiskStatistics::read_count},
+    {"read_bytes", &DiskStatistics::read_bytes},
+    {"write_count", &DiskStatistics::write_count},
+    {"written_bytes", &DiskStatistics::written_bytes},
+    {"flush_count", &DiskStatistics::flush_count},
+    {"discard_count", &DiskStatistics::discard_count},
+    {"fenced_command_count", &DiskStatistics::fenced_command_count},
+    {"injected_error_count", &DiskStatistics::injected_error_count},
+    {"power_loss_count", &DiskStatistics::power_loss_count},
+    {"initiator_count", &DiskStatistics::initiator_count},
+});
 
 }  // namespace rollfs

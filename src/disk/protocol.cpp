@@ -3,14 +3,6 @@
 namespace rollfs {
 namespace {
 
-constexpr std::array kStatisticsFields = {
-    &DiskStatistics::read_count,           &DiskStatistics::read_bytes,
-    &DiskStatistics::write_count,          &DiskStatistics::written_bytes,
-    &DiskStatistics::flush_count,          &DiskStatistics::discard_count,
-    &DiskStatistics::fenced_command_count, &DiskStatistics::injected_error_count,
-    &DiskStatistics::power_loss_count,     &DiskStatistics::initiator_count,
-};
-
 template <Packed Header>
 Result<std::pair<Header, Buffer>> split_frame(const Buffer& frame) {
   if (frame.size() < sizeof(Header)) {
@@ -75,7 +67,7 @@ Result<std::vector<ReservationKey>> decode_reservation_keys(ByteSpan payload) {
 
 Buffer encode_disk_statistics(const DiskStatistics& statistics) {
   Bytes payload;
-  for (const auto field : kStatisticsFields) {
+  for (const auto& [name, field] : kDiskStatisticsFields) {
     append_packed(payload, Le64(statistics.*field));
   }
   return Buffer::copy_from(payload);
@@ -84,7 +76,7 @@ Buffer encode_disk_statistics(const DiskStatistics& statistics) {
 Result<DiskStatistics> decode_disk_statistics(ByteSpan payload) {
   ByteReader reader(payload);
   DiskStatistics statistics;
-  for (const auto field : kStatisticsFields) {
+  for (const auto& [name, field] : kDiskStatisticsFields) {
     statistics.*field = reader.read<Le64>();
   }
   if (!reader.is_complete()) {

@@ -56,6 +56,7 @@ enum class DiskOpcode : uint8_t {
   kAddUnreadableSector = 43,
   kDropWrites = 44,
   kClearSectorFaults = 45,
+  kSetLimits = 46,
 };
 
 // What an initiator experiences when the target starts to hold its writes.

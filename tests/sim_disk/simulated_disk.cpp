@@ -65,6 +65,7 @@ struct SimulatedDisk::State {
 SimulatedDisk::SimulatedDisk(Simulator& simulator, const SimulatedDiskOptions& options)
     : state_(std::make_unique<State>(simulator, options)) {
   set_latency(options.latency, options.jitter);
+  set_limits(options.limits);
 }
 
 SimulatedDisk::~SimulatedDisk() = default;
@@ -117,6 +118,10 @@ void SimulatedDisk::set_latency(Duration latency, Duration jitter) {
 
 void SimulatedDisk::set_path_latency(Duration latency, const std::string& label) {
   CHECK(state_->target->set_path_latency(label, latency));
+}
+
+void SimulatedDisk::set_limits(PortLimits limits) {
+  state_->target->set_limits(limits, state_->environment.loop.get_time());
 }
 
 void SimulatedDisk::inject_power_loss() {

@@ -8,6 +8,7 @@
 
 #include "disk/disk_statistics.h"
 #include "disk/open_device.h"
+#include "disk/port_limits.h"
 #include "sim/simulator.h"
 #include "tools/disk_server/held_writes.h"
 #include "tools/disk_server/sector_faults.h"
@@ -20,6 +21,7 @@ struct SimulatedDiskOptions {
   Duration latency = 200us;
   Duration jitter = 200us;  // Reorders concurrent commands.
   std::string host = "disk";
+  PortLimits limits;
 };
 
 // Unwritten and discarded space holds arbitrary bytes that depend on the seed of the simulator.
@@ -42,6 +44,7 @@ class SimulatedDisk {
   void set_error_rate(double error_rate, const std::string& label = {});
   void set_latency(Duration latency, Duration jitter);
   void set_path_latency(Duration latency, const std::string& label = {});
+  void set_limits(PortLimits limits);
   void inject_power_loss();
   void hold_write(const std::string& label, WriteHold hold);
   size_t release_writes();

@@ -218,6 +218,16 @@ Result<> grow_disk(ClusterDirectory& cluster, uint64_t size) {
   return cluster.store_configuration(configuration);
 }
 
+Result<> set_disk_limits(const ClusterDirectory& cluster, PortLimits limits) {
+  return send_disk_request(
+      cluster, [limits](DiskControlClient& client) { return client.set_limits(limits); });
+}
+
+Result<DiskStatistics> get_disk_statistics(const ClusterDirectory& cluster) {
+  return send_disk_request<DiskStatistics>(cluster,
+                                           std::mem_fn(&DiskControlClient::get_statistics));
+}
+
 Result<> heal_cluster(const ClusterDirectory& cluster) {
   const NodeIndexes indexes = cluster.get_node_indexes();
   Result<> result = send_disk_request(

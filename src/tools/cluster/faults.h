@@ -1,6 +1,7 @@
 // Injection of faults into a running local cluster. Each call returns once the fault is in effect.
 #pragma once
 
+#include "disk/port_limits.h"
 #include "disk/protocol.h"
 #include "tools/cluster/cluster_directory.h"
 
@@ -46,5 +47,8 @@ Result<> grow_disk(ClusterDirectory& cluster, uint64_t size);
 
 // Ends every fault above. Neither starts nodes that were stopped or killed, nor releases writes.
 Result<> heal_cluster(const ClusterDirectory& cluster);
+
+Result<> set_disk_limits(const ClusterDirectory& cluster, PortLimits limits);
+Result<DiskStatistics> get_disk_statistics(const ClusterDirectory& cluster);
 
 }  // namespace rollfs

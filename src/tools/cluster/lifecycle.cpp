@@ -137,7 +137,10 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
 
 Result<> start_and_format_disk(ClusterDirectory& cluster, const ClusterOptions& options) {
   ClusterConfiguration configuration = cluster.get_configuration();
-  const std::string url = TRY(start_disk(cluster, configuration.binary, options.disk_latency));
+  // The stand-in of release 1.3.1 lacks limits.
+  const std::string disk_binary =
+      options.disk_limits.is_unlimited() ? configuration.binary : get_running_executable();
+  const std::string url = TRY(start_disk(cluster, disk_binary, options.disk_latency));
   if (!configuration.is_formatted) {
     std::vector<std::string> command{configuration.binary, "mkfs", url};
     if (options.has_acls) {
@@ -162,7 +165,9 @@ Result<> start_services(ClusterDirectory& cluster, const ClusterOptions& options
   if (options.remote_disk_url.empty()) {
     TRY(start_and_format_disk(cluster, options));
   }
-  return start_nodes(cluster, cluster.get_node_indexes(), {});
+  TRY(start_nodes(cluster, cluster.get_node_indexes(), {}));
+  return options.disk_limits.is_unlimited() ? Result<>()
+                                            : set_disk_limits(cluster, options.disk_limits);
 }
 
 Result<> mount_nodes(const ClusterDirectory& cluster, const NodeIndexes& indexes,

@@ -68,6 +68,7 @@ class ThreadedDiskServer final : public DiskServer {
     image_ = TRY(open_file_image(options.image_directory, options.geometry, environment.random));
     target_ = TRY(DiskTarget::create(*image_, environment.random));
     TRY(target_->set_latency(options.latency, options.jitter));
+    target_->set_limits(options.limits, environment.loop.get_time());
     std::unique_ptr<Listener> listener = TRY(environment.network.listen(options.listen_address));
     address_ = listener->get_address();
 

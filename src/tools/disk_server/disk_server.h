@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "disk/port_limits.h"
 #include "runtime/network.h"
 #include "tools/disk_server/image.h"
 
@@ -19,6 +20,7 @@ struct DiskServerOptions {
   std::string key_file;
   Duration latency{};
   Duration jitter{};
+  PortLimits limits;
   size_t thread_count = 8;  // For small commands, and as many again for bulk transfers.
 };
 

@@ -75,6 +75,9 @@ Result<> DiskService::inject_fault(const DiskRequest& request) {
       return target_.set_latency(Duration(argument), Duration(request.header.size.value()));
     case DiskOpcode::kSetPathLatency:
       return target_.set_path_latency(label, Duration(argument));
+    case DiskOpcode::kSetLimits:
+      target_.set_limits({argument, request.header.size}, environment_.loop.get_time());
+      return {};
     case DiskOpcode::kInjectPowerLoss:
       return target_.inject_power_loss(environment_.random);
     case DiskOpcode::kGrow:

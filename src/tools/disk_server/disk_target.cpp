@@ -123,7 +123,9 @@ Result<> DiskTarget::enqueue_command(CommandQueue& queue, DiskRequest request, T
   const Duration jitter = jitter_ > 0s ? Duration(random.generate_below(jitter_.count())) : 0s;
   const Duration latency =
       latency_ + faults_.get_effective_faults(queue.identity_.label).path_latency;
-  queue.commands_.emplace(now + latency + jitter, CommandQueue::Command{std::move(request)});
+  const TimePoint transfer_end_time = port_.append_command(get_transfer_size(request.header), now);
+  queue.commands_.emplace(transfer_end_time + latency + jitter,
+                          CommandQueue::Command{std::move(request), transfer_end_time});
   return {};
 }
 
@@ -134,10 +136,11 @@ std::optional<TimePoint> DiskTarget::get_next_execution_time(const CommandQueue&
 
 std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& queue, TimePoint now,
                                                                 Random& random) {
-  if (queue.commands_.empty() || queue.commands_.begin()->first > now) {
+  const std::optional<DiskRequestHeader> due_header = find_due_command(queue, now);
+  if (!due_header) {
     return std::nullopt;
   }
-  const DiskRequestHeader header = queue.commands_.begin()->second.request.header;
+  const DiskRequestHeader header = *due_header;
   const bool may_be_held =
       has_holds_ && (is_write_opcode(header.opcode) || header.opcode == DiskOpcode::kDiscard);
   const bool is_exclusive = may_be_held || is_reservation_change(header.opcode);
@@ -145,7 +148,9 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
       is_exclusive ? std::unique_lock(mutex_) : std::unique_lock(mutex_, std::defer_lock);
   const auto shared_lock =
       is_exclusive ? std::shared_lock(mutex_, std::defer_lock) : std::shared_lock(mutex_);
-  if (queue.is_closed() || find_execution_time(queue) > now) {
+  // set_limits() can have reordered the queue.
+  if (queue.is_closed() || find_execution_time(queue) > now ||
+      queue.commands_.begin()->second.request.header.request_id != header.request_id) {
     return std::nullopt;
   }
   const auto node = queue.commands_.extract(queue.commands_.begin());
@@ -159,6 +164,15 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
     increase_counter(statistics_.fenced_command_count);
   }
   return ExecutedCommand{header, std::move(result)};
+}
+
+std::optional<DiskRequestHeader> DiskTarget::find_due_command(const CommandQueue& queue,
+                                                              TimePoint now) const {
+  const std::shared_lock lock(mutex_);
+  if (queue.commands_.empty() || queue.commands_.begin()->first > now) {
+    return std::nullopt;
+  }
+  return queue.commands_.begin()->second.request.header;
 }
 
 Result<> DiskTarget::pause_commands(const std::string& label, TimePoint now, Duration duration) {
@@ -279,6 +293,31 @@ Result<> DiskTarget::set_path_latency(const std::string& label, Duration latency
   InitiatorFaults* faults = TRY(get_fault_entry(label));
   faults->path_latency = latency;
   return {};
+}
+
+void DiskTarget::set_limits(PortLimits limits, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  port_.reset(limits);
+  const std::vector<CommandQueue*> queues = get_open_queues();
+  std::multimap<TimePoint, std::pair<CommandQueue*, CommandQueue::Commands::iterator>> waiting;
+  for (CommandQueue* queue : queues) {
+    for (auto entry = queue->commands_.begin(); entry != queue->commands_.end(); ++entry) {
+      if (entry->second.transfer_end_time > now) {
+        waiting.emplace(entry->second.transfer_end_time, std::pair(queue, entry));
+      }
+    }
+  }
+  for (const auto& [old_end_time, position] : waiting) {
+    auto node = position.first->commands_.extract(position.second);
+    CommandQueue::Command& command = node.mapped();
+    command.transfer_end_time =
+        port_.append_command(get_transfer_size(command.request.header), now);
+    node.key() += command.transfer_end_time - old_end_time;
+    position.first->commands_.insert(std::move(node));
+  }
+  for (const CommandQueue* queue : queues) {
+    queue->notify_();
+  }
 }
 
 Result<> DiskTarget::inject_power_loss(Random& random) {

@@ -9,6 +9,7 @@
 #include "disk/handshake.h"
 #include "tools/disk_server/fault_table.h"
 #include "tools/disk_server/held_writes.h"
+#include "tools/disk_server/port_queue.h"
 #include "tools/disk_server/reservation_table.h"
 #include "tools/disk_server/sector_faults.h"
 #include "tools/disk_server/volatile_cache.h"
@@ -20,7 +21,7 @@ namespace rollfs {
 // the DiskTarget.
 class CommandQueue {
  public:
-  // Any thread calls `notify` when the queue was closed or its pause has changed.
+  // Any thread calls `notify` when the queue was closed or its execution times have changed.
   CommandQueue(DiskClientIdentity identity, std::function<void()> notify)
       : identity_(std::move(identity)), notify_(std::move(notify)) {}
 
@@ -32,8 +33,11 @@ class CommandQueue {
 
   struct Command {
     DiskRequest request;
+    TimePoint transfer_end_time;  // When it leaves the PortQueue, and its latency starts.
     bool is_aborted = false;
   };
+
+  using Commands = std::multimap<TimePoint, Command>;
 
   void close() {
     is_closed_ = true;
@@ -42,7 +46,7 @@ class CommandQueue {
 
   DiskClientIdentity identity_;
   std::function<void()> notify_;
-  std::multimap<TimePoint, Command> commands_;  // By the end of their injected latency.
+  Commands commands_;  // By the end of their injected latency.
   std::atomic<bool> is_closed_ = false;
 };
 
@@ -81,6 +85,7 @@ class DiskTarget {
   Result<> set_error_rate(const std::string& label, uint64_t scaled_error_rate);
   Result<> set_latency(Duration latency, Duration jitter);
   Result<> set_path_latency(const std::string& label, Duration latency);
+  void set_limits(PortLimits limits, TimePoint now);
   Result<> inject_power_loss(Random& random);
   Result<> hold_write(const std::string& label, WriteHold hold);
   Result<size_t> release_writes();
@@ -100,6 +105,10 @@ class DiskTarget {
   using InitiatorQueues = std::array<CommandQueue*, kDiskLaneCount>;
 
   DiskTarget(Image& image, ReservationTable reservations, uint64_t power_cycle_id);
+
+  // Returns the header of the first command of `queue` if that is due.
+  [[nodiscard]] std::optional<DiskRequestHeader> find_due_command(const CommandQueue& queue,
+                                                                  TimePoint now) const;
 
   // These require the lock.
   [[nodiscard]] DiskDescription describe_disk() const;
@@ -123,6 +132,7 @@ class DiskTarget {
   SectorFaults sector_faults_;
   HeldWrites held_writes_;
   std::atomic<bool> has_holds_ = false;  // Writes then execute under the exclusive lock.
+  PortQueue port_;
   Duration latency_{};
   Duration jitter_{};
   uint64_t power_cycle_id_;
