@@ -112,7 +112,9 @@ def summarize_profile(path: Path, roles: dict[int, str], frequency_hz: int) -> d
     return {name: round(count / sample_count, 2) for name, count in sorted(counts.items())}
 
 
-def measure_farm(rollfs: str, cluster: Path, node_count: int, options: list[str]) -> dict[str, Any]:
+def measure_farm(
+    rollfs: str, load_generator: str, cluster: Path, node_count: int, options: list[str]
+) -> dict[str, Any]:
     mounts = [str(cluster / "mnt" / str(index)) for index in range(node_count)]
     pids = [
         json.loads(subprocess.check_output([rollfs, "status", "--json", mount]))["pid"]
@@ -130,7 +132,15 @@ def measure_farm(rollfs: str, cluster: Path, node_count: int, options: list[str]
     profile_command += [f"--output={profile_path}", f"--delay={PROFILE_DELAY_S * 1000}"]
     profile_command += ["sleep", str(PROFILE_DELAY_S + PROFILE_DURATION_S)]
     with (cluster / "farm.json").open("w") as report_file:
-        command = [rollfs, "bench", "farm", "--json", "--mounts", ",".join(mounts), *options]
+        command = [
+            load_generator,
+            "bench",
+            "farm",
+            "--json",
+            "--mounts",
+            ",".join(mounts),
+            *options,
+        ]
         bench = subprocess.Popen(command, stdout=report_file, stderr=subprocess.PIPE, text=True)
 
     def record_samples() -> None:
@@ -179,6 +189,7 @@ def measure_farm(rollfs: str, cluster: Path, node_count: int, options: list[str]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("rollfs", help="the executable")
+    parser.add_argument("--bench", help="the executable of the load generator, if it differs")
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--disk-latency", default="500us")
     parser.add_argument("--network-rtt", default="200us")
@@ -194,7 +205,10 @@ def main() -> None:
         start_time = time.monotonic()
         subprocess.run([*command, "up", cluster, *options], check=True, stdout=subprocess.DEVNULL)
         mount_time = time.monotonic() - start_time
-        result = measure_farm(arguments.rollfs, cluster, arguments.nodes, farm_options)
+        load_generator = arguments.bench or arguments.rollfs
+        result = measure_farm(
+            arguments.rollfs, load_generator, cluster, arguments.nodes, farm_options
+        )
         print(json.dumps({"mount_s": round(mount_time, 1), **result}))
     finally:
         if (cluster / "run" / "cluster.json").exists():

@@ -51,6 +51,10 @@ void add_farm_command(CLI::App& bench, CommandAction& action) {
       .add_option("--scale", options.scale,
                   "From 0 to 1: shrinks every part but the scratch files; 0 omits those parts")
       ->capture_default_str();
+  command.add_flag("--scale-with-nodes", options.scales_with_nodes,
+                   "Give each mount the background calls and frames of one node in a farm of 64");
+  add_parsed_option(command, "--scratch-form", options.scratch_form, parse_scratch_form,
+                    "The calls of a scratch file: unlink-first (default), write-first or mixed");
   add_seed_option(command, options.seed);
   command.add_flag("--fsync", options.syncs_scratch_files, "Call fsync on every scratch file");
   CLI::Option* const find_capacity =

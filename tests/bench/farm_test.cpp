@@ -52,6 +52,52 @@ TEST_F(FarmTest, RunsEveryPartAndCleansUp) {
   EXPECT_THAT(format_farm_text(options_, report_), HasSubstr("wrong data: none"));
 }
 
+TEST_F(FarmTest, MixedFormHasEveryKindAndLeavesOnlyLastingFiles) {
+  options_.scratch_form = parse_scratch_form("mixed").value();
+  options_.rate = 2000;
+  options_.keeps_files = true;
+  const nlohmann::json json =
+      nlohmann::json::parse(format_farm_json(options_, run_farm(options_).value()));
+  EXPECT_EQ(json["ok"], true);
+  EXPECT_EQ(json["scratch_form"], "mixed");
+  const double file_count = json["scratch"]["count"];
+  for (const auto& [kind, share] : {std::pair{"local", 0.6},
+                                    {"write_only", 0.15},
+                                    {"chmod", 0.1},
+                                    {"reopened", 0.1},
+                                    {"lasting", 0.04},
+                                    {"own_directory", 0.01}}) {
+    const double expected_count = 0.95 * share * file_count;
+    EXPECT_NEAR(json["scratch"]["kinds"][kind]["count"], expected_count,
+                3 * std::sqrt(expected_count))
+        << kind;
+  }
+  const auto remaining_count =
+      std::ranges::count_if(std::filesystem::recursive_directory_iterator(get_tree()),
+                            [](const auto& entry) { return entry.path().extension() == ".tmp"; });
+  EXPECT_NEAR(remaining_count, 0.04 * file_count, 3 * std::sqrt(0.04 * file_count));
+  std::filesystem::remove_all(get_tree());
+}
+
+TEST_F(FarmTest, OnlyTheWriteFirstFormWritesBeforeTheUnlink) {
+  BenchRandom random(1);
+  for (const auto& [name, unlinks_first] :
+       {std::pair{"unlink-first", true}, {"write-first", false}}) {
+    EXPECT_EQ(
+        select_scratch_sequence(parse_scratch_form(name).value(), random).unlinks_before_write,
+        unlinks_first);
+  }
+  EXPECT_THAT(parse_scratch_form("first").error().message,
+              HasSubstr("unlink-first, write-first, mixed"));
+}
+
+TEST_F(FarmTest, ScalesTheBackgroundWithTheNodes) {
+  options_.scales_with_nodes = true;
+  const nlohmann::json json = run_with_action();
+  EXPECT_DOUBLE_EQ(json["background"]["target_rate"], 100.0 * kMountCount / 64);
+  EXPECT_DOUBLE_EQ(json["frames"]["target_rate"], 10.0 * kMountCount / 64);
+}
+
 TEST_F(FarmTest, ReportsTheTrialAfterTheWarmUpAndKeepsFiles) {
   options_.warm_up_duration = 100ms;
   options_.keeps_files = true;

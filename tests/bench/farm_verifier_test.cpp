@@ -42,6 +42,7 @@ class FarmVerifierTest : public BenchFixture {
   }
 
   BenchMounts mounts_{mountpoints_, "tree"};
+  ExpiringFiles expiring_files_{mounts_.size()};
   fs::path tree_ = volume_ / "tree";
 };
 
@@ -65,7 +66,7 @@ TEST_F(FarmVerifierTest, MappingIsVerifiedAndFailedPageFaultIsAnError) {
 }
 
 TEST_F(FarmVerifierTest, SecondNodeDetectsDifferentScratchFile) {
-  ScratchFiles files(mounts_, /*syncs_files=*/false);
+  ScratchFiles files(mounts_, expiring_files_, ScratchForm::kUnlinkFirst, /*syncs_files=*/false);
   ASSERT_OK(files.create_directories());
   ASSERT_OK(repeat_operation(files, &ScratchFiles::run_operation));
   EXPECT_TRUE(fs::is_empty(tree_ / "scratch"));
@@ -79,7 +80,8 @@ TEST_F(FarmVerifierTest, SecondNodeDetectsDifferentScratchFile) {
 }
 
 TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
-  ScratchFiles scratch_files(mounts_, /*syncs_files=*/false);
+  ScratchFiles scratch_files(mounts_, expiring_files_, ScratchForm::kUnlinkFirst,
+                             /*syncs_files=*/false);
   ASSERT_OK(scratch_files.create_directories());
   LongLivedFiles files(scratch_files, make_client(1), /*scale=*/0.02, /*node_index=*/1);
   const TimePoint start_time = read_bench_clock();
@@ -99,7 +101,7 @@ TEST_F(FarmVerifierTest, LongLivedFilesStayOpenForOverOneMinuteAndAreVerified) {
 }
 
 TEST_F(FarmVerifierTest, FrameIsVerifiedOnAnotherNodeAndDeletedAfter30Seconds) {
-  FarmFrames frames(mounts_, /*scale=*/0.01, /*process_index=*/0);
+  FarmFrames frames(mounts_, expiring_files_, /*scale=*/0.01, /*process_index=*/0);
   ASSERT_OK(frames.create_shared_directories());
   ASSERT_OK(frames.create_work_directories());
   const TimePoint start_time = read_bench_clock();
@@ -108,9 +110,9 @@ TEST_F(FarmVerifierTest, FrameIsVerifiedOnAnotherNodeAndDeletedAfter30Seconds) {
   const fs::path frame = *fs::directory_iterator(tree_ / "shot");
   const fs::path copied_frame = split_volume() / "shot" / frame.filename();
 
-  ASSERT_OK(frames.delete_expired_frames(client.mount, start_time + 29s));
+  ASSERT_OK(expiring_files_.delete_expired_files(client.mount, start_time + 29s));
   EXPECT_TRUE(fs::exists(frame));
-  ASSERT_OK(frames.delete_expired_frames(client.mount, read_bench_clock() + 30s));
+  ASSERT_OK(expiring_files_.delete_expired_files(client.mount, read_bench_clock() + 30s));
   EXPECT_FALSE(fs::exists(frame));
 
   write_file(copied_frame, std::string(fs::file_size(copied_frame), '\0'));

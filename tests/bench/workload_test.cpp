@@ -61,6 +61,8 @@ TEST_F(WorkloadTest, EndsTimedPhasesAfterTheirDuration) {
                                     {"stat", "deep"},
                                     {"scratch-private", "scratch"},
                                     {"scratch-shared", "scratch"},
+                                    {"shared-names", "create"},
+                                    {"task-directories", "task"},
                                     {"unlink-storm", "scratch"}}) {
     EXPECT_GE(measure_phases(name).at(phase).at("elapsed_s"), 0.1) << name;
   }
@@ -98,6 +100,13 @@ TEST_F(WorkloadTest, DetectsWrongListings) {
   expect_wrong_data(get_outcome("listing"), "foreign or duplicated");
   set_phase_action("list", [&] { write_file(get_tree() / "large/7", "x"); });
   expect_wrong_data(get_outcome("listing"), "returned size 1, expected size 0");
+}
+
+TEST_F(WorkloadTest, DetectsForeignEntriesOfTheSharedDirectory) {
+  set_phase_action("rename", [&] { write_file(get_tree() / "shared/extra", ""); });
+  expect_wrong_data(get_outcome("shared-names"), "the listing has");
+  set_phase_action("task", [&] { fs::create_directory(get_tree() / "shared/extra"); });
+  expect_wrong_data(get_outcome("task-directories"), "the link count is 3, expected 2");
 }
 
 TEST_F(WorkloadTest, DetectsNameThatMustNotExist) {

@@ -119,6 +119,19 @@ Result<> BenchMount::create_directory(std::string_view path) {
   return {};
 }
 
+Result<> BenchMount::remove_directory(std::string_view path) {
+  const std::string full_path = get_full_path(path);
+  TRY(invoke_call("rmdir", full_path, [&] { return ::rmdir(full_path.c_str()); }));
+  return {};
+}
+
+Result<uint64_t> BenchMount::read_link_count(std::string_view path) {
+  const std::string full_path = get_full_path(path);
+  struct stat attributes{};
+  TRY(invoke_call("stat", full_path, [&] { return ::stat(full_path.c_str(), &attributes); }));
+  return attributes.st_nlink;
+}
+
 Result<> BenchMount::unlink_file(std::string_view path, int expected_error) {
   const std::string full_path = get_full_path(path);
   TRY(invoke_call(

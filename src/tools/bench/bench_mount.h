@@ -51,6 +51,9 @@ class alignas(64) BenchMount {
   // Opens a file that must not exist for reading and writing.
   Result<BenchFile> create_file(std::string_view path);
   Result<> create_directory(std::string_view path);
+  Result<> remove_directory(std::string_view path);
+  // Calls stat().
+  Result<uint64_t> read_link_count(std::string_view path);
   Result<> unlink_file(std::string_view path, int expected_error = 0);
   Result<> rename_file(std::string_view old_path, std::string_view new_path);
   // Returns the paths of the regular files below `path`.

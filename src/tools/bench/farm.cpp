@@ -16,12 +16,14 @@ namespace {
 
 constexpr double kBackgroundRate = 20'000;
 constexpr double kFrameRate = 10;
+constexpr double kReferenceNodeCount = 64;
 constexpr double kMaximumRate = 1e7;
 constexpr Duration kMaximumDuration = 24h;
 constexpr Duration kLatencyTarget = 25ms;
 constexpr Duration kCoveredCallLatency = 40ms;
 constexpr Duration kCoveredFrameLatency = 2s;
 constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kDirectoryPollInterval = 1s;
 constexpr Duration kProgressInterval = 5s;
 // Lets the filesystem finish the deferred work of an overloaded trial before the next one.
 constexpr Duration kRecoveryPause = 3s;
@@ -82,10 +84,11 @@ class Farm {
       : options_(options),
         run_(options.tolerates_node_failures, options.is_interrupted),
         mounts_(options.mountpoints, choose_tree_name(options)),
-        scratch_files_(mounts_, options.syncs_scratch_files),
+        expiring_files_(mounts_.size()),
+        scratch_files_(mounts_, expiring_files_, options.scratch_form, options.syncs_scratch_files),
         assets_(derive_key(options.seed, kAssetSeed), options.scale),
         logs_(mounts_, derive_key(options.seed, kLogSeed), options.group.index),
-        frames_(mounts_, options.scale, options.group.index) {}
+        frames_(mounts_, expiring_files_, options.scale, options.group.index) {}
 
   Result<FarmReport> run() {
     const PeriodicThread watchdog(1s, [this] { mounts_.terminate_if_hung(); });
@@ -157,7 +160,8 @@ class Farm {
     return group_.announce_step(mounts_.get_mount(0), "created");
   }
 
-  // Keeps the long-lived files of `mount` and deletes its old frames until `is_finished`.
+  // Keeps the long-lived files of `mount`, deletes its expired files and polls the shared directory
+  // until `is_finished`.
   void maintain_mount(BenchMount& mount, MutableByteSpan buffer, std::latch& ready,
                       const std::atomic<bool>& is_finished) {
     const uint64_t seed = derive_key(get_process_seed(kLongLivedSeed), mount.get_index());
@@ -166,10 +170,16 @@ class Farm {
                          options_.scale, (group_.index * mounts_.size()) + mount.get_index());
     run_.check_result(files.replace_expired_files(read_bench_clock()));
     ready.count_down();
+    TimePoint poll_time = read_bench_clock();
     while (run_.sleep_until(read_bench_clock() + kMaintenanceInterval) && !is_finished) {
       run_.check_result(files.replace_expired_files(read_bench_clock()));
-      if (mount.check_availability()) {
-        run_.check_result(frames_.delete_expired_frames(mount, read_bench_clock()));
+      if (!mount.check_availability()) {
+        continue;
+      }
+      run_.check_result(expiring_files_.delete_expired_files(mount, read_bench_clock()));
+      if (const TimePoint now = read_bench_clock(); now >= poll_time) {
+        poll_time = std::max(poll_time + kDirectoryPollInterval, now);
+        run_.check_result(scratch_files_.poll_shared_directory(mount));
       }
     }
     run_.check_result(files.close_files());
@@ -236,16 +246,20 @@ class Farm {
   }
 
   std::vector<OpenLoopLoad> make_loads(double scratch_rate) {
+    // The share of this process in the rates of the 64-node farm.
+    const double share = options_.scales_with_nodes
+                             ? static_cast<double>(mounts_.size()) / kReferenceNodeCount
+                             : 1.0 / group_.size;
     return {{.part = FarmPart::kScratch,
              .rate = scratch_rate,
              .covered_latency = kCoveredCallLatency,
              .run_operation = std::bind_front(&ScratchFiles::run_operation, &scratch_files_)},
             {.part = FarmPart::kBackground,
-             .rate = kBackgroundRate * options_.scale / group_.size,
+             .rate = kBackgroundRate * options_.scale * share,
              .covered_latency = kCoveredCallLatency,
              .run_operation = std::bind_front(&Farm::run_background_operation, this)},
             {.part = FarmPart::kFrames,
-             .rate = options_.scale > 0 ? kFrameRate / group_.size : 0,
+             .rate = options_.scale > 0 ? kFrameRate * share : 0,
              .covered_latency = kCoveredFrameLatency,
              .run_operation = std::bind_front(&FarmFrames::publish_frame, &frames_)}};
   }
@@ -335,6 +349,7 @@ class Farm {
                             options_.read_node_counters(options_.mountpoints.front());
   BenchRun run_;
   BenchMounts mounts_;
+  ExpiringFiles expiring_files_;
   ScratchFiles scratch_files_;
   AssetTree assets_;
   FarmLogs logs_;

@@ -4,6 +4,7 @@
 #include "tools/bench/node_sampler.h"
 #include "tools/bench/open_loop.h"
 #include "tools/bench/process_group.h"
+#include "tools/bench/scratch_form.h"
 
 namespace rollfs {
 
@@ -12,6 +13,9 @@ struct FarmOptions {
   double rate = 5000;  // Scratch files per second; the first rate of a capacity search.
   Duration duration = 300s;
   double scale = 1;  // In [0, 1]. Shrinks every part but the scratch files; 0 omits those parts.
+  // The rates of background calls and frames are those of 64 nodes, times the mounts over 64.
+  bool scales_with_nodes = false;
+  ScratchForm scratch_form = ScratchForm::kUnlinkFirst;
   uint64_t seed = 0;
   bool syncs_scratch_files = false;
   bool finds_capacity = false;

@@ -9,15 +9,15 @@ constexpr uint64_t kMinimumFrameSize = 2 * kMiB;
 constexpr uint64_t kMaximumFrameSize = 50 * kMiB;
 constexpr uint64_t kFrameWriteSize = 64 * kKiB;
 constexpr double kSyncProbability = 0.1;
-constexpr Duration kFrameLifetime = 30s;
 
 }  // namespace
 
-FarmFrames::FarmFrames(BenchMounts& mounts, double scale, uint32_t process_index)
+FarmFrames::FarmFrames(BenchMounts& mounts, ExpiringFiles& expiring_files, double scale,
+                       uint32_t process_index)
     : mounts_(mounts),
+      expiring_files_(expiring_files),
       scale_(scale),
-      process_index_(process_index),
-      frames_by_mount_(mounts.size()) {}
+      process_index_(process_index) {}
 
 std::string FarmFrames::get_work_directory(const BenchMount& mount) const {
   return fmt::format("work/{}.{}", process_index_, mount.get_index());
@@ -53,35 +53,15 @@ Result<FarmKind> FarmFrames::publish_frame(FarmClient& client) {
   }
   TRY(file.close());
   TRY(client.mount.rename_file(work_path, shot_path));
-  const TimePoint expiry_time = read_bench_clock() + kFrameLifetime;
+  const TimePoint publication_time = read_bench_clock();
 
   BenchMount& other = mounts_.select_other_mount(client.mount, random.generate_key());
   BenchFile published_file = TRY(other.open_file(shot_path, O_RDONLY));
   TRY(published_file.verify_file(key, size, client.buffer));
   TRY(published_file.close());
 
-  const std::scoped_lock lock(mutex_);
-  frames_by_mount_[client.mount.get_index()].push_back(
-      {.path = shot_path, .expiry_time = expiry_time});
+  expiring_files_.add_file(client.mount, shot_path, publication_time);
   return is_synced ? FarmKind::kSyncedFrame : FarmKind::kFrame;
-}
-
-std::optional<std::string> FarmFrames::take_expired_frame(const BenchMount& mount, TimePoint now) {
-  const std::scoped_lock lock(mutex_);
-  std::deque<PublishedFrame>& frames = frames_by_mount_[mount.get_index()];
-  if (frames.empty() || frames.front().expiry_time > now) {
-    return std::nullopt;
-  }
-  std::string path = std::move(frames.front().path);
-  frames.pop_front();
-  return path;
-}
-
-Result<> FarmFrames::delete_expired_frames(BenchMount& mount, TimePoint now) {
-  while (const std::optional<std::string> path = take_expired_frame(mount, now)) {
-    TRY(mount.unlink_file(*path));
-  }
-  return {};
 }
 
 }  // namespace rollfs

@@ -18,6 +18,11 @@ inline constexpr std::array<std::string_view, 3> kFarmPartNames = {"scratch", "b
 enum class FarmKind : uint8_t {
   kLocalScratch,
   kSecondNodeScratch,
+  kWriteOnlyScratch,
+  kChmodScratch,
+  kReopenedScratch,
+  kLastingScratch,
+  kOwnDirectoryScratch,
   kStat,
   kOpen,
   kAccess,
@@ -36,9 +41,14 @@ struct FarmKindInfo {
 };
 
 // Indexed by FarmKind.
-inline constexpr std::array<FarmKindInfo, 12> kFarmKinds = {{
+inline constexpr std::array<FarmKindInfo, 17> kFarmKinds = {{
     {.part = FarmPart::kScratch, .name = "local"},
     {.part = FarmPart::kScratch, .name = "second_node"},
+    {.part = FarmPart::kScratch, .name = "write_only"},
+    {.part = FarmPart::kScratch, .name = "chmod"},
+    {.part = FarmPart::kScratch, .name = "reopened"},
+    {.part = FarmPart::kScratch, .name = "lasting"},
+    {.part = FarmPart::kScratch, .name = "own_directory"},
     {.part = FarmPart::kBackground, .name = "stat"},
     {.part = FarmPart::kBackground, .name = "open"},
     {.part = FarmPart::kBackground, .name = "access"},

@@ -196,10 +196,10 @@ void add_timelines(BenchJson& json, const OpenLoopMeasurement& measurement) {
 
 std::string format_farm_text(const FarmOptions& options, const FarmReport& report) {
   std::string text = fmt::format(
-      "farm: {} mounts, scale {}, seed {}{}\nsetup: {} assets, {} MiB, {:.1f} s\n",
-      options.mountpoints.size(), options.scale, options.seed,
-      options.syncs_scratch_files ? ", fsync of every scratch file" : "", report.asset_count,
-      report.asset_size / kMiB, to_fractional_seconds(report.setup_time));
+      "farm: {} mounts, scratch form {}, scale {}, seed {}{}\nsetup: {} assets, {} MiB, {:.1f} s\n",
+      options.mountpoints.size(), get_scratch_form_name(options.scratch_form), options.scale,
+      options.seed, options.syncs_scratch_files ? ", fsync of every scratch file" : "",
+      report.asset_count, report.asset_size / kMiB, to_fractional_seconds(report.setup_time));
   if (!report.trials.empty()) {
     text += format_trial_text(options, report.trials.back());
   }
@@ -226,6 +226,8 @@ std::string format_farm_json(const FarmOptions& options, const FarmReport& repor
       {"errors_by_kind", count_errors_by_kind(report)},
       {"seed", options.seed},
       {"scale", options.scale},
+      {"scales_with_nodes", options.scales_with_nodes},
+      {"scratch_form", get_scratch_form_name(options.scratch_form)},
       {"fsync", options.syncs_scratch_files},
       {"asset_count", report.asset_count},
       {"asset_bytes", report.asset_size},

@@ -1,6 +1,6 @@
 #include "tools/bench/farm_scratch.h"
 
-#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -38,8 +38,11 @@ uint64_t generate_scratch_size(BenchRandom& random) {
   return std::clamp(size, 4 * kKiB, kMiB);
 }
 
-ScratchFiles::ScratchFiles(BenchMounts& mounts, bool syncs_files)
+ScratchFiles::ScratchFiles(BenchMounts& mounts, ExpiringFiles& expiring_files, ScratchForm form,
+                           bool syncs_files)
     : mounts_(mounts),
+      expiring_files_(expiring_files),
+      form_(form),
       syncs_files_(syncs_files),
       job_distribution_(kJobDirectoryCount, kJobZipfExponent) {}
 
@@ -61,26 +64,69 @@ std::string ScratchFiles::generate_path(BenchRandom& random) const {
   return fmt::format("jobs/{}/{:016x}.tmp", job_distribution_.generate_rank(random), name);
 }
 
+Result<> ScratchFiles::poll_shared_directory(BenchMount& mount) const {
+  if (form_ == ScratchForm::kMixed) {
+    TRY(mount.read_link_count("scratch"));
+  }
+  return {};
+}
+
 Result<FarmKind> ScratchFiles::run_operation(FarmClient& client) {
+  const ScratchSequence& sequence = select_scratch_sequence(form_, client.random);
   const std::string path = generate_path(client.random);
+  if (!sequence.has_own_directory) {
+    return use_file(client, sequence, path);
+  }
+  TRY(client.mount.create_directory(path));
+  const FarmKind kind = TRY(use_file(client, sequence, path + "/file"));
+  TRY(client.mount.remove_directory(path));
+  return kind;
+}
+
+Result<FarmKind> ScratchFiles::use_file(FarmClient& client, const ScratchSequence& sequence,
+                                        const std::string& path) {
   const uint64_t key = client.random.generate_key();
   const uint64_t size = generate_scratch_size(client.random);
 
-  BenchFile file = TRY(client.mount.create_file(path));
+  BenchFile file = TRY(client.mount.open_file(path, sequence.open_flags));
+  const auto write_data = [&]() -> Result<> {
+    TRY(file.write_pattern(key, size, client.buffer));
+    return syncs_files_ ? file.sync() : Result<>();
+  };
+  if (sequence.changes_mode) {
+    TRY(file.invoke_call("fchmod", [](int descriptor) { return ::fchmod(descriptor, 0640); }));
+  }
+  if (!sequence.unlinks_before_write) {
+    TRY(write_data());
+  }
+  if (sequence.closes_before_reopen) {
+    TRY(file.close());
+  }
+  std::optional<BenchFile> reopened_file;
+  if (sequence.reads_after_reopen) {
+    reopened_file = TRY(client.mount.open_file(path, O_RDONLY));
+  }
+  BenchFile& readable_file = reopened_file ? *reopened_file : file;
   std::optional<BenchFile> second_file;
   if (client.random.generate_bool(kSecondNodeProbability)) {
     BenchMount& other = mounts_.select_other_mount(client.mount, client.random.generate_key());
-    second_file = TRY(open_on_second_node(other, path, file));
+    second_file = TRY(open_on_second_node(other, path, readable_file));
   }
-  TRY(client.mount.unlink_file(path));
-  TRY(file.write_pattern(key, size, client.buffer));
-  if (syncs_files_) {
-    TRY(file.sync());
+  if (sequence.keeps_name) {
+    expiring_files_.add_file(client.mount, path, read_bench_clock());
+  } else {
+    TRY(client.mount.unlink_file(path));
   }
-  TRY(file.verify_file(key, size, client.buffer));
-  TRY(file.close());
+  if (sequence.unlinks_before_write) {
+    TRY(write_data());
+  }
+  TRY(readable_file.verify_file(key, size, client.buffer));
+  TRY(readable_file.close());
+  if (reopened_file && !sequence.closes_before_reopen) {
+    TRY(file.close());
+  }
   if (!second_file) {
-    return FarmKind::kLocalScratch;
+    return sequence.kind;
   }
   TRY(second_file->verify_file(key, size, client.buffer));
   TRY(second_file->close());

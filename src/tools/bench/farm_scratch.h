@@ -1,9 +1,10 @@
-// The scratch files of the farm workload: created, unlinked while open, written and read back.
+// The scratch files of the farm workload.
 #pragma once
 
 #include <optional>
 
-#include "tools/bench/farm_operation.h"
+#include "tools/bench/expiring_files.h"
+#include "tools/bench/scratch_form.h"
 
 namespace rollfs {
 
@@ -12,16 +13,24 @@ uint64_t generate_scratch_size(BenchRandom& random);
 
 class ScratchFiles {
  public:
-  ScratchFiles(BenchMounts& mounts, bool syncs_files);
+  ScratchFiles(BenchMounts& mounts, ExpiringFiles& expiring_files, ScratchForm form,
+               bool syncs_files);
 
   Result<> create_directories();
   // Returns a new path: half in the shared directory, half in the job directories.
   [[nodiscard]] std::string generate_path(BenchRandom& random) const;
   // Takes one file from its creation to its last close.
   Result<FarmKind> run_operation(FarmClient& client);
+  // In the mixed form, calls stat() on the shared directory.
+  Result<> poll_shared_directory(BenchMount& mount) const;
 
  private:
+  Result<FarmKind> use_file(FarmClient& client, const ScratchSequence& sequence,
+                            const std::string& path);
+
   BenchMounts& mounts_;
+  ExpiringFiles& expiring_files_;
+  ScratchForm form_;
   bool syncs_files_;
   ZipfDistribution job_distribution_;
 };

@@ -50,7 +50,9 @@ Result<> run_shared_scratch(WorkloadRun& run) {
 }
 
 Result<> run_unlink_storm(WorkloadRun& run) {
-  ScratchFiles files(run.get_mounts(), /*syncs_files=*/false);
+  ExpiringFiles expiring_files(run.get_mounts().size());
+  ScratchFiles files(run.get_mounts(), expiring_files, ScratchForm::kUnlinkFirst,
+                     /*syncs_files=*/false);
   TRY(files.create_directories());
   return run_with_warm_up(run, [&](PhaseClient& client, uint64_t) -> Result<> {
     FarmClient farm_client{.mount = client.mount,

@@ -7,13 +7,14 @@ namespace rollfs {
 
 // Each list is defined in the source file of the same name.
 std::vector<Workload> get_data_workloads();
+std::vector<Workload> get_directory_workloads();
 std::vector<Workload> get_name_workloads();
 std::vector<Workload> get_orphan_workloads();
 
 inline std::vector<Workload> get_workloads() {
   std::vector<Workload> workloads;
-  for (const std::vector<Workload>& group :
-       {get_data_workloads(), get_name_workloads(), get_orphan_workloads()}) {
+  for (const std::vector<Workload>& group : {get_data_workloads(), get_directory_workloads(),
+                                             get_name_workloads(), get_orphan_workloads()}) {
     workloads.insert(workloads.end(), group.begin(), group.end());
   }
   return workloads;
