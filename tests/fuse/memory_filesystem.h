@@ -72,6 +72,10 @@ class MemoryFilesystem final : public Filesystem {
       file->second.is_pinned = false;
     }
   }
+  Task<Result<std::optional<uint64_t>>> watch_size(InodeId id) override {
+    ++call_counts_["watch_size"];
+    return Filesystem::watch_size(id);
+  }
   Task<Result<>> synchronize(InodeId id) override;
   Task<Result<SpaceUsage>> get_space_usage() override;
 

@@ -296,6 +296,19 @@ TEST_F(OperationsTest, UnprivilegedChangesClearSetUserId) {
   EXPECT_EQ(get_status(truncated).st_mode, S_IFREG | 0777);
 }
 
+// That read would wait for a deferred commit, while the kernel locks the directory.
+TEST_F(OperationsTest, CreateWithoutExclDoesNotReadTheSizeOfItsNewFile) {
+  const auto count_size_reads = [&](const std::string& name, int flags) {
+    size_t read_count = 0;
+    call_on_loop([&] { read_count = filesystem_.get_call_count("watch_size"); });
+    const FileDescriptor file = open_file(name, O_WRONLY | O_CREAT | flags);
+    EXPECT_GE(file.get(), 0);
+    call_on_loop([&] { read_count = filesystem_.get_call_count("watch_size") - read_count; });
+    return read_count;
+  };
+  EXPECT_EQ(count_size_reads("truncated", O_TRUNC), count_size_reads("exclusive", O_EXCL));
+}
+
 class CreateRaceTest : public MountedSession {
  protected:
   // Opens "file" as kOtherUser, while another node creates it after the LOOKUP. Returns 0 or errno.

@@ -298,9 +298,9 @@ bool OpenFileTracker::needs_completion(Request& request, const Reply& reply, boo
     if (request.opened_inode == 0) {  // Else it has truncated an existing file.
       begin_open(request, request.entry_inode);
     }
-    // If the file already existed, its lock can have been given up since its size was read.
-    if ((get_open_flags(request) & O_EXCL) == 0 && reply.max_name_duration == 0s &&
-        reply.max_attribute_duration == 0s) {
+    // If the file already existed, its lock can have been given up since its size was read. For a
+    // new file, a second read would wait for a deferred commit under the kernel's directory lock.
+    if ((get_open_flags(request) & O_EXCL) == 0 && !reply.has_new_file) {
       return true;
     }
   }

@@ -88,9 +88,9 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
     body.entry.attr = encode_attributes(attributes);
     co_await page_invalidator_.invalidate_pages(request.entry_inode);
   }
-  const Duration duration = entry.was_created && !entry.may_be_renamed
-                                ? metadata_cache_.choose_new_file_duration(request.header.nodeid)
-                                : 0s;
+  const bool is_new_file = entry.was_created && !entry.may_be_renamed;
+  const Duration duration =
+      is_new_file ? metadata_cache_.choose_new_file_duration(request.header.nodeid) : 0s;
   if (duration > 0s) {
     resolved_names_.share_name({request.header.nodeid, name});
   }
@@ -105,7 +105,8 @@ Task<Result<Reply>> Operations::create_and_open(Request& request) {
       .max_name_duration = duration,
       .max_attribute_duration = entry.is_commit_pending
                                     ? 0s
-                                    : std::min(duration, get_attribute_duration(entry.attributes))};
+                                    : std::min(duration, get_attribute_duration(entry.attributes)),
+      .has_new_file = is_new_file};
 }
 
 Task<Result<Reply>> Operations::create_temporary_file(Request& request) {

@@ -149,6 +149,7 @@ struct Reply {
   Duration max_attribute_duration{0};
   bool has_outdated_size = false;  // The kernel must not store the attributes.
   bool has_smaller_size = false;   // It should store them at once.
+  bool has_new_file = false;       // This execution of a CREATE has created the file.
 };
 
 }  // namespace rollfs
