@@ -5,6 +5,7 @@
 #include "fs/directory/directory_times_value.h"
 #include "fs/directory/scratch_time_exchange.h"
 #include "fs/filesystem_fixture.h"
+#include "fs/policy/scratch_predictor.h"
 
 namespace rollfs {
 namespace {
@@ -192,16 +193,19 @@ TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedByTheFirstWriteAndNotRepeat
   EXPECT_EQ(probes_.get_count("fs.scratch_file_mispredicted"), 1);
 }
 
-TEST_P(DirectoryTimesTest, WrongPredictionIsCorrectedWithoutAFurtherCall) {
+TEST_P(DirectoryTimesTest, WrongPredictionShowsWithinASecondWithoutAFurtherCall) {
   start_shared_directory();
   use_scratch_file(1);
   cluster_->advance_clock(1s);
   expect_exact_change([&] {
     create_for_update(1, "file");
-    cluster_->advance_clock(250ms);
+    cluster_->advance_clock(1s - DirectoryTimes::kMaxCacheDuration);
     return Result<>();
   });
-  EXPECT_EQ(probes_.get_count("fs.scratch_file_mispredicted"), 1);
+  const Timestamp time = get_time(0);
+  cluster_->advance_clock(10s);
+  crash_and_restart_cluster();
+  EXPECT_EQ(require_value(get_node(2).get_attributes("/shared")).modification_time, time);
 }
 
 TEST_P(DirectoryTimesTest, FirstScratchFileOfADirectoryIsSoonKnownEverywhere) {
@@ -236,7 +240,7 @@ TEST_P(DirectoryTimesTest, QueuedUnlinksDoNotMakeScratchFilesPersistent) {
   }
   EXPECT_EQ(probes->get_count("fs.directory_time_published"), 0);
   const ProbeCounter final_probes;
-  cluster_->advance_clock(1500ms);
+  cluster_->advance_clock(ScratchPredictor::kMaxCandidateAge + 2s);
   EXPECT_EQ(final_probes.get_count("fs.scratch_file_mispredicted"), kQueueLength);
 }
 
@@ -253,15 +257,26 @@ TEST_P(DirectoryTimesTest, SlowDiskPathDoesNotMakeScratchFilesPersistent) {
   cluster_->get_disk().set_path_latency(0s, get_node(1).get_host());
 }
 
-TEST_P(DirectoryTimesTest, LateUnlinksWithoutAQueueArePersistent) {
+TEST_P(DirectoryTimesTest, SlowScratchFilesDoNotUpdateTheTimesRecord) {
   start_shared_directory();
   use_scratch_file(1);
   SimulatedNode& node = get_node(1);
+  const ProbeCounter probes;
   for (size_t round = 0; round < 3; ++round) {
     create_for_update(1, "file");
     cluster_->advance_clock(600ms);
-    expect_exact_change([&] { return node.run_task(node.get_mount().unlink(directory_, "file")); });
+    ASSERT_OK(node.run_task(node.get_mount().unlink(directory_, "file")));
   }
+  EXPECT_EQ(probes.get_count("fs.directory_time_published"), 0);
+}
+
+TEST_P(DirectoryTimesTest, UnlinkOfAnOldUnusedFileIsPersistent) {
+  start_shared_directory();
+  use_scratch_file(1);
+  SimulatedNode& node = get_node(1);
+  create_for_update(1, "file");
+  cluster_->advance_clock(ScratchPredictor::kMaxCandidateAge + 2s);
+  expect_exact_change([&] { return node.run_task(node.get_mount().unlink(directory_, "file")); });
 }
 
 // The node is a suspect within 1 s, and is evicted after 5 s.

@@ -32,9 +32,8 @@ class Directory : public Serializable {
   DirectoryTimesRecord times;
   SectorPtr times_sector;
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
-  TimePoint next_writer_check = TimePoint::min();    // For the end of sharing.
-  bool has_persistent_candidate = false;             // The last one of ScratchPredictor.
-  TimePoint delayed_unlink_time = TimePoint::min();  // Likewise.
+  TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
+  bool has_persistent_candidate = false;           // The last one of ScratchPredictor.
   // While positive, a lookup expects a create to follow it.
   uint8_t creation_credit = 0;
   uint8_t name_lock_count = 0;  // See NameExclusion.

@@ -7,14 +7,7 @@
 namespace rollfs {
 namespace {
 
-// An unlink that follows its create this late shows a queue, for kBacklogDuration.
-constexpr Duration kQueuedUnlinkDelay = ScratchPredictor::kMaxNameDuration / 4;
-constexpr Duration kBacklogDuration = 1s;
-constexpr Duration kExpiryInterval = ScratchPredictor::kMaxNameDuration / 4;
-// A publication that waits for a lost node stalls the readers of the directory. It is repeated.
-constexpr Duration kMinPublicationTimeout = 25ms;
-// Exceeds the longest stall.
-constexpr Duration kMaxCandidateAge = 40s;
+constexpr Duration kExpiryInterval = 1s;
 
 bool can_be_scratch_file(const NewFile& file) {
   return S_ISREG(file.mode) && file.is_opened_for_update;
@@ -23,7 +16,7 @@ bool can_be_scratch_file(const NewFile& file) {
 // The exchange of scratch times has shown the time to the other nodes all the same.
 Task<> log_failure(Task<Result<>> confirmation) {
   if (const Result<> result = co_await confirmation;
-      !result && result.error().code != kErrorFenced && result.error().code != ETIMEDOUT) {
+      !result && result.error().code != kErrorFenced) {
     log_error("cannot store the time of a directory: {}", result.error().to_string());
   }
 }
@@ -54,9 +47,7 @@ bool ScratchPredictor::predict_scratch_file(const LockedDirectory& directory, co
 void ScratchPredictor::record_creation(InodeId id, const NewFile& file, InodeId parent,
                                        uint64_t name_hash, std::optional<Timestamp> late_time) {
   if (can_be_scratch_file(file)) {
-    candidates_[id.number] = {id,        parent,
-                              name_hash, volume_.get_loop().get_time(),
-                              late_time, volume_.log.get_commit_mark()};
+    candidates_[id.number] = {id, parent, name_hash, volume_.get_loop().get_time(), late_time};
     candidate_added_.notify_all();
   }
 }
@@ -73,26 +64,9 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
       found->second.is_persistent) {
     return false;
   }
-  const TimePoint now = volume_.get_loop().get_time();
-  const Duration age = now - found->second.creation_time;
-  const bool is_scratch_file =
-      age < kMaxNameDuration || may_have_queued_unlink(found->second, parent);
   candidates_.erase(found);
-  if (age >= kQueuedUnlinkDelay) {
-    parent.delayed_unlink_time = now;
-  }
-  parent.has_persistent_candidate &= !is_scratch_file;
-  was_last_candidate_persistent_ &= !is_scratch_file;
-  return is_scratch_file;
-}
-
-// In a queue, the life of each name overlaps the delayed unlinks of others. The loss of a node
-// stalls unlinks too, and a persistent change would wait for its recovery.
-bool ScratchPredictor::may_have_queued_unlink(const Candidate& candidate,
-                                              const Directory& parent) const {
-  return volume_.view->has_unreachable_node() ||
-         parent.delayed_unlink_time >
-             std::max(candidate.creation_time, volume_.get_loop().get_time() - kBacklogDuration);
+  parent.has_persistent_candidate = was_last_candidate_persistent_ = false;
+  return true;
 }
 
 Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
@@ -140,28 +114,15 @@ Task<Result<>> ScratchPredictor::confirm_all_names() {
   return run_all(volume_.get_loop(), std::move(confirmations));
 }
 
-// The names stay candidates, because their unlinks may only be stalled.
-Task<Result<>> ScratchPredictor::publish_old_names() {
+Task<Result<>> ScratchPredictor::confirm_old_names() {
   const TimePoint now = volume_.get_loop().get_time();
-  std::vector<Task<Result<>>> publications;
+  std::vector<Task<Result<>>> confirmations;
   for (const auto& [number, candidate] : candidates_) {
-    const Duration age = now - candidate.creation_time;
-    const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number);
-    // A create that waits for a slow commit holds up the unlinks. A publication would make the
-    // other nodes wait for that disk path too.
-    if (parent && age >= kQueuedUnlinkDelay && !volume_.log.is_durable(candidate.creation_mark)) {
-      parent->delayed_unlink_time = now;
-    }
-    if (age >= kMaxCandidateAge) {
-      publications.push_back(confirm_name(candidate.id));
-    } else if (candidate.late_time && age >= kMaxNameDuration - kExpiryInterval &&
-               !(parent && may_have_queued_unlink(candidate, *parent))) {
-      publications.push_back(run_with_timeout(volume_.get_loop(),
-                                              std::max(kMinPublicationTimeout, age / 8),
-                                              publish_late_time(candidate.id)));
+    if (now - candidate.creation_time >= kMaxCandidateAge) {
+      confirmations.push_back(confirm_name(candidate.id));
     }
   }
-  return run_all(volume_.get_loop(), std::move(publications));
+  return run_all(volume_.get_loop(), std::move(confirmations));
 }
 
 Task<> ScratchPredictor::run_expiry() {
@@ -170,7 +131,7 @@ Task<> ScratchPredictor::run_expiry() {
       co_await candidate_added_.wait();
     }
     co_await sleep_for(volume_.get_loop(), kExpiryInterval);
-    co_await log_failure(publish_old_names());
+    co_await log_failure(confirm_old_names());
   }
 }
 

@@ -8,12 +8,12 @@
 namespace rollfs {
 
 // A candidate is a regular file that this node has just created for reading and writing. Its name
-// proves persistent if the file is written, synchronized or closed, or stays for kMaxNameDuration.
-// The last is no proof while unlinks queue for the kernel's lock on the directory: slower,
-// persistent changes would keep that queue from ever draining. See journal/directory-backlog.md.
+// proves persistent if the file is written, synchronized or closed. A slow unlink is no proof: it
+// indicates overload, which slower, persistent changes would prolong.
 class ScratchPredictor {
  public:
-  static constexpr Duration kMaxNameDuration = 200ms;
+  // An unused file then counts as persistent too. Exceeds the longest stall.
+  static constexpr Duration kMaxCandidateAge = 40s;
 
   ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times,
                    PendingNames& pending_names);
@@ -49,14 +49,11 @@ class ScratchPredictor {
     uint64_t name_hash = 0;
     TimePoint creation_time;
     std::optional<Timestamp> late_time;
-    WriteAheadLog::CommitMark creation_mark;
     bool is_persistent = false;  // It remains only until `late_time` is published.
   };
 
-  [[nodiscard]] bool may_have_queued_unlink(const Candidate& candidate,
-                                            const Directory& parent) const;
   Task<Result<>> publish_late_time(InodeId id);
-  Task<Result<>> publish_old_names();
+  Task<Result<>> confirm_old_names();
   Task<> run_expiry();
 
   Volume& volume_;
