@@ -19,6 +19,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [pending-commits](pending-commits.md): No call sees a write, truncation or rename before its commit
 - [open-locks](open-locks.md): Orphans are freed through a queued open lock
 - [reference-claims](reference-claims.md): The supervisor of an absent mount claims its open files
+- [orphan-deadlines](orphan-deadlines.md): Why orphans waited for the end of all failures, and their own deadlines
 - [orphan-limits](orphan-limits.md): The slot table extends into records, so orphans have no limit
 - [posix-features](posix-features.md): Holes, temporary files, extended attributes, and ACLs per volume
 - [grow](grow.md): How members learn of new groups in an online growth

@@ -204,10 +204,13 @@ void assign_replayers(View& next, const std::set<NodeId>& expired,
       continue;
     }
     if (recovery.replayer != NodeId{}) {
+      // The first candidate is the coordinator, whose failure delays every recovery anyway.
       count_probe("membership.replayer_replaced");
+      recovery.replayer = candidates.front();
+    } else {
+      recovery.replayer =
+          *std::ranges::min_element(candidates, {}, [&](NodeId id) { return replay_counts[id]; });
     }
-    recovery.replayer =
-        *std::ranges::min_element(candidates, {}, [&](NodeId id) { return replay_counts[id]; });
     ++replay_counts[recovery.replayer];
   }
 }

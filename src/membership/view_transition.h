@@ -40,7 +40,8 @@ void record_eviction(View& next, const std::string& node_name, EvictionCause cau
 // Removes all members and recoveries, whose logs must be empty. Needs no assign_shards().
 void record_clean_shutdown(View& next);
 
-// Gives the least loaded of `candidates` to each recovery that can start and has no live replayer.
+// Gives the least loaded of `candidates` to each recovery that can start, and the first one to each
+// whose replayer has failed.
 // `expired` has the evicted members that are known to be fenced, with an expired lease.
 void assign_replayers(View& next, const std::set<NodeId>& expired,
                       const std::vector<NodeId>& candidates);

@@ -187,7 +187,8 @@ TEST(ViewTransitionTest, AssignsReplayerOnlyAfterVictimAndPredecessorHaveExpired
   evict_member(view, replayer);
   assign_replayers(view, {victim}, {survivor});
   EXPECT_EQ(view.find_recovery(victim)->replayer, replayer);
-  assign_replayers(view, {replayer}, {survivor});
+  view.recoveries.push_back({.id = {4, 1}, .replayer = survivor});
+  assign_replayers(view, {replayer}, {survivor, {3, 1}});
   EXPECT_EQ(view.find_recovery(victim)->replayer, survivor);
 }
 

@@ -80,7 +80,6 @@ Task<> GracePeriod::query_claims(Address address, TimePoint end_time) {
     }
     if (*response == Bytes(sizeof(Le32))) {
       end_period(GraceKind::kClaimDelivery);
-      notify_unclaimed_orphans();
       co_return;
     }
     co_await sleep_for(volume_.get_loop(), kQueryInterval);
@@ -112,7 +111,6 @@ void GracePeriod::end_all_periods() {
        {GraceKind::kClaimDelivery, GraceKind::kFailure, GraceKind::kRevocable}) {
     end_period(kind);
   }
-  notify_unclaimed_orphans();
 }
 
 Result<Bytes> GracePeriod::receive_claim(ByteSpan request) {
@@ -134,10 +132,7 @@ Task<> GracePeriod::wait_until_unclaimed(RecordNumber number) {
   ++waiting_count_;
   const ScopeExit end_wait([this] { --waiting_count_; });
   start_disk_probes();
-  while (may_be_claimed(number)) {
-    if (is_active(GraceKind::kClaimDelivery)) {
-      notified_release_count_.reset();
-    }
+  while (is_claimed(number)) {
     co_await claim_released_.wait();
   }
 }
@@ -151,8 +146,7 @@ uint64_t GracePeriod::get_claimed_block_count() const {
 
 void GracePeriod::notify_unclaimed_orphans() {
   const uint64_t release_count = claims_.get_release_count();
-  if (!is_active(GraceKind::kClaimDelivery) &&
-      std::exchange(notified_release_count_, release_count) != release_count) {
+  if (std::exchange(notified_release_count_, release_count) != release_count) {
     claim_released_.notify_all();
   }
 }
@@ -173,10 +167,18 @@ Task<> GracePeriod::defer_orphan(GraceKind kind, Duration duration) {
   ++waiting_count_;
   const ScopeExit end_wait([this] { --waiting_count_; });
   start_disk_probes();
-  const TimePoint end_time = get_time() + duration;
-  for (bool has_ended = false; !has_ended && get_time() < end_time;) {
-    has_ended = co_await get_period(kind).ended.wait_until(
-        volume_.get_loop().get_time() + std::max(end_time - get_time(), kProbeInterval));
+  const TimePoint start_time = get_time();
+  co_await wait_for_period(kind, start_time + duration);
+  co_await wait_for_period(GraceKind::kClaimDelivery, start_time + kClaimDeliveryDuration);
+}
+
+// Returns at the end of the period or at `deadline`, which is in the scale of get_time().
+Task<> GracePeriod::wait_for_period(GraceKind kind, TimePoint deadline) {
+  Period& period = get_period(kind);
+  for (bool has_ended = false; !has_ended && get_time() < std::min(deadline, period.end_time);) {
+    const Duration remaining_time = std::min(deadline, period.end_time) - get_time();
+    has_ended = co_await period.ended.wait_until(volume_.get_loop().get_time() +
+                                                 std::max(remaining_time, kProbeInterval));
   }
 }
 

@@ -11,7 +11,7 @@ namespace rollfs {
 
 // The periods that follow a failure. Only a mount that cannot send a claim needs the last two.
 enum class GraceKind : uint8_t {
-  kClaimDelivery,  // A claim may be on its way, so every orphan waits.
+  kClaimDelivery,  // A claim may be on its way, so every orphan begins to wait.
   kFailure,        // For the files that may have been orphans at the failure.
   // For the files that were removed later, or adopted soon after the start of this incarnation,
   // which has not seen the earlier failures. A lack of space ends it.
@@ -34,9 +34,7 @@ class GracePeriod {
 
   // Answers a call with an encoded ClaimMessage.
   Result<Bytes> receive_claim(ByteSpan request);
-  [[nodiscard]] bool may_be_claimed(RecordNumber number) const {
-    return is_active(GraceKind::kClaimDelivery) || claims_.contains(number);
-  }
+  [[nodiscard]] bool is_claimed(RecordNumber number) const { return claims_.contains(number); }
   Task<> wait_until_unclaimed(RecordNumber number);
   // Returns how many blocks growth must leave free for the cached data of absent mounts.
   [[nodiscard]] uint64_t get_claimed_block_count() const;
@@ -51,7 +49,9 @@ class GracePeriod {
   // Returns how long ago the last period has ended, which is negative during kClaimDelivery.
   // Requires that kRevocable has ended.
   [[nodiscard]] Duration get_time_since_end() const;
-  // Returns after `duration`, or when the period of `kind` is ended early.
+  // Returns after `duration`, or when the period of `kind` is ended early, but not before the
+  // claims of the nodes that have failed so far are due. Later failures add at most
+  // kClaimDeliveryDuration.
   Task<> defer_orphan(GraceKind kind, Duration duration);
 
   void save_state(StateWriter& writer) const;
@@ -68,6 +68,7 @@ class GracePeriod {
   void end_period(GraceKind kind);
   // The time of the event loop, less the stalls of the disk.
   [[nodiscard]] TimePoint get_time() const;
+  Task<> wait_for_period(GraceKind kind, TimePoint deadline);
   void notify_unclaimed_orphans();
   void await_earlier_claims();
   Task<> query_claims(Address address, TimePoint end_time);
@@ -81,8 +82,7 @@ class GracePeriod {
   TimePoint last_failure_time_;
   std::array<Period, 3> periods_{{{get_time()}, {get_time()}, {get_time() + kDuration}}};
   ReferenceClaims claims_;
-  // The release count of `claims_` at the last notification. None follows kClaimDelivery yet.
-  std::optional<uint64_t> notified_release_count_;
+  uint64_t notified_release_count_ = 0;  // Of `claims_`.
   WaitQueue claim_released_;
   size_t waiting_count_ = 0;
   int data_restoration_count_ = 0;

@@ -15,7 +15,9 @@ constexpr uint64_t kMaxBacklogCount = 1024;
 constexpr size_t kMaxDeferredCount = 8192;
 // For an orphan whose grace period has begun on another node. Each adopter would otherwise restart
 // it.
-constexpr Duration kMaxResumedDeferral = 10s;
+constexpr std::chrono::seconds kMaxResumedDeferral = 10s;
+// An adopter records its progress at this interval, so that the waits of several adopters add up.
+constexpr std::chrono::seconds kResumedDeferralStep = 4s;
 constexpr Duration kDropRepetitionInterval = 15s;
 constexpr Duration kIdleReferenceDelay = 200ms;
 constexpr Duration kRetryInterval = 1s;
@@ -27,10 +29,6 @@ constexpr Duration kShortDropTimeout = 25ms;
 constexpr Duration kLongWaitDuration = 200ms;
 constexpr Duration kLongWaitInterval = 10s;
 constexpr Duration kPollInterval = 5ms;
-
-WrappingTime to_wrapping_time(WallTime time) {
-  return std::chrono::duration_cast<WrappingTime>(time.time_since_epoch());
-}
 
 bool is_transient_failure(const Result<>& result) {
   return !result && result.error().code != kErrorCorrupt && result.error().code != ESTALE;
@@ -281,9 +279,12 @@ Task<> OrphanReclaimer::reclaim_with_retries(PendingOrphan pending, TablePositio
   }
 }
 
+// Invariant: while an inode has its deferral mark, only a node that failed before the mark was
+// added can hold it, because the mark is added under the open lock in EX and each new reference
+// removes it. Each orphan therefore waits once per mark, however many other nodes fail meanwhile.
 Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan, bool is_adopted) {
   GracePeriod& grace_period = space_.get_grace_period();
-  for (bool has_waited = false;;) {
+  while (true) {
     orphan.state = OrphanState::kLocking;
     orphan.lock_request_time = volume_.get_loop().get_time();
     LockGuard guard = CO_TRY(co_await exclude_references(volume_, orphan.id));
@@ -291,7 +292,7 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan,
     if (references_.is_private(orphan.id)) {
       co_return guard;
     }
-    if (grace_period.may_be_claimed(orphan.id.number)) {
+    if (grace_period.is_claimed(orphan.id.number)) {
       guard = {};
       ++claimed_count_;
       const ScopeExit end_wait([this] { --claimed_count_; });
@@ -302,20 +303,22 @@ Task<Result<LockGuard>> OrphanReclaimer::lock_unreferenced(ListedOrphan& orphan,
     if (!kind) {
       co_return guard;
     }
-    ++deferred_count_;
-    const ScopeExit end_deferral([this] { --deferred_count_; });
-    const DeferralMark mark = CO_TRY(co_await mark_deferral(orphan.id, *kind));
-    if (mark == DeferralMark::kNotNeeded ||
-        (std::exchange(has_waited, true) && mark == DeferralMark::kFound)) {
+    size_t& waiting_count = kind == GraceKind::kClaimDelivery ? claimed_count_ : deferred_count_;
+    ++waiting_count;
+    const ScopeExit end_deferral([&waiting_count] { --waiting_count; });
+    const Deferral deferral = CO_TRY(co_await mark_deferral(orphan, *kind));
+    if (grace_period.is_claimed(orphan.id.number)) {
+      continue;  // The claim has arrived during mark_deferral().
+    }
+    if (deferral.duration <= 0s) {
       co_return guard;
     }
     guard = {};
-    if (kind != GraceKind::kRevocable) {
+    if (kind == GraceKind::kFailure) {
       orphan.state = OrphanState::kProtected;
     }
-    const Duration duration = grace_period.get_remaining_time(*kind);
-    co_await grace_period.defer_orphan(
-        *kind, mark == DeferralMark::kFound ? std::min(duration, kMaxResumedDeferral) : duration);
+    co_await grace_period.defer_orphan(*kind, deferral.duration);
+    orphan.unrecorded_progress = deferral.progress;
   }
 }
 
@@ -330,33 +333,50 @@ std::optional<GraceKind> OrphanReclaimer::choose_grace_kind(const PendingOrphan&
       (is_adopted || (follows_failure && deferred_count_ < kMaxDeferredCount))) {
     return GraceKind::kRevocable;
   }
+  if (grace_period.is_active(GraceKind::kClaimDelivery)) {
+    return GraceKind::kClaimDelivery;
+  }
   return std::nullopt;
 }
 
-// A restored reference removes the mark. Only release 1.2.1 reads the time in it.
-Task<Result<OrphanReclaimer::DeferralMark>> OrphanReclaimer::mark_deferral(InodeId id,
-                                                                           GraceKind kind) {
+// The mark holds the time for which an adopter still has to wait.
+Task<Result<OrphanReclaimer::Deferral>> OrphanReclaimer::mark_deferral(ListedOrphan& orphan,
+                                                                       GraceKind kind) {
   const Semaphore::Permit permit = co_await acquire_permit(adopted_backlog_);
   const BackgroundGate::Permit change = CO_TRY(begin_change());
   ++change_count_;
   const ScopeExit end_change([this] { --change_count_; });
-  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(orphan.id, LockMode::kExclusive));
   const InodeFields& fields = inode->get_fields();
   if (fields.is_being_freed || fields.link_count != 0) {
-    co_return DeferralMark::kNotNeeded;
+    co_return Deferral{};
   }
   // Also takes the space lock, whose holders learn that another node has run out of space.
   CO_TRY(co_await space_.wait_for_admission(SpacePriority::kUnversioned));
-  const Duration remaining_time = space_.get_grace_period().get_remaining_time(kind);
+  const GracePeriod& grace_period = space_.get_grace_period();
+  const Duration period_time = std::max(grace_period.get_remaining_time(kind),
+                                        grace_period.get_remaining_time(GraceKind::kClaimDelivery));
+  if (period_time <= 0s) {
+    co_return Deferral{};
+  }
+  if (!fields.reclaim_time) {
+    orphan.unrecorded_progress = 0s;
+    inode->modify_fields().reclaim_time = kMaxResumedDeferral;
+    co_return Deferral{.duration = period_time, .progress = kMaxResumedDeferral};
+  }
+  // Release 1.3.1 stores a time of day in the mark.
+  const std::chrono::seconds remaining_time =
+      std::clamp(std::chrono::ceil<std::chrono::seconds>(*fields.reclaim_time), 1s,
+                 kMaxResumedDeferral) -
+      orphan.unrecorded_progress;
   if (remaining_time <= 0s) {
-    co_return DeferralMark::kNotNeeded;
+    co_return Deferral{};
   }
-  if (fields.reclaim_time) {
-    co_return DeferralMark::kFound;
+  if (std::exchange(orphan.unrecorded_progress, 0s) > 0s) {
+    inode->modify_fields().reclaim_time = remaining_time;
   }
-  inode->modify_fields().reclaim_time =
-      to_wrapping_time(volume_.get_loop().get_wall_time() + remaining_time);
-  co_return DeferralMark::kAdded;
+  const std::chrono::seconds step = std::min(remaining_time, kResumedDeferralStep);
+  co_return Deferral{.duration = step, .progress = step};
 }
 
 Task<Semaphore::Permit> OrphanReclaimer::acquire_permit(Backlog& backlog) const {
@@ -485,13 +505,11 @@ Task<> OrphanReclaimer::wait_for_unused_orphans(std::function<bool(const InodeFi
            volume_.kernel_cache.get_open_counts(orphan.id).total == 0;
   };
   const auto is_listed_unused = [&](const ListedOrphan& orphan) {
-    const bool is_claimed = grace_period.may_be_claimed(orphan.id.number) &&
-                            !grace_period.is_active(GraceKind::kClaimDelivery);
     const bool is_unused = orphan.state == OrphanState::kLocking
                                ? is_being_dropped(orphan.lock_request_time)
                                : orphan.state == OrphanState::kUnreferenced &&
                                      (deferred_count_ == 0 || inodes_.find(orphan.id.number));
-    return is_unused && !is_claimed && is_candidate(orphan);
+    return is_unused && !grace_period.is_claimed(orphan.id.number) && is_candidate(orphan);
   };
   const auto may_await_grace_period = [&](const ListedOrphan& orphan) {
     return orphan.state == OrphanState::kUnreferenced && is_listed_unused(orphan);

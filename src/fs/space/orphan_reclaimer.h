@@ -66,8 +66,9 @@ class OrphanReclaimer {
 
   struct ListedOrphan : PendingOrphan, ListHook {
     OrphanState state = OrphanState::kLocking;
-    TimePoint lock_request_time;  // Or when it was first found closed.
-    bool may_be_open = true;      // At the last finish_unused_orphans().
+    TimePoint lock_request_time;                 // Or when it was first found closed.
+    bool may_be_open = true;                     // At the last finish_unused_orphans().
+    std::chrono::seconds unrecorded_progress{};  // Yet to be subtracted from the deferral mark.
   };
 
   // The orphans whose open lock is granted.
@@ -77,8 +78,11 @@ class OrphanReclaimer {
     Semaphore poll_permits{kMaxCountPerPoll};
   };
 
-  // The state of InodeFields::reclaim_time, which marks an orphan that has begun its grace period.
-  enum class DeferralMark : uint8_t { kNotNeeded, kAdded, kFound };
+  // The next wait of an orphan whose InodeFields::reclaim_time marks the start of its grace period.
+  struct Deferral {
+    Duration duration{};              // 0 if the orphan may be freed.
+    std::chrono::seconds progress{};  // What the wait subtracts from the mark.
+  };
 
   struct TemporaryFile {
     TablePosition position = 0;
@@ -107,7 +111,7 @@ class OrphanReclaimer {
   // Returns the active period that applies to `orphan`, if any.
   [[nodiscard]] std::optional<GraceKind> choose_grace_kind(const PendingOrphan& orphan,
                                                            bool is_adopted) const;
-  Task<Result<DeferralMark>> mark_deferral(InodeId id, GraceKind kind);
+  Task<Result<Deferral>> mark_deferral(ListedOrphan& orphan, GraceKind kind);
   Task<Semaphore::Permit> acquire_permit(Backlog& backlog) const;
   Task<Result<>> reclaim(ListedOrphan& orphan, TablePosition position, Backlog& backlog);
   Task<Result<>> free_inode(InodeId id, TablePosition position);
@@ -124,7 +128,7 @@ class OrphanReclaimer {
   DirectoryCache& directories_;
   uint64_t orphan_count_ = 0;
   size_t deferred_count_ = 0;                // The orphans that wait for the end of a grace period.
-  size_t claimed_count_ = 0;                 // Those that wait for the end of a claim.
+  size_t claimed_count_ = 0;                 // Those that wait only for a claim or its end.
   size_t change_count_ = 0;                  // Those that have passed begin_change().
   size_t awaiting_call_count_ = 0;           // Of finish_unused_orphans().
   std::optional<TimePoint> grace_deadline_;  // Set by the first drain_orphans().
