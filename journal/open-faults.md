@@ -10,7 +10,7 @@ mostly under the same name. For those in no row of this table, no fix has been b
 | State of the fix | Scenarios |
 |---|---|
 | **Caused by the fix of a worse bug** | `dirty_mappings_delay_size_inflation`, `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), `moved_link_confirms_stale_entry`, [`lost_lock_holder_uses_older_mount`](bugs/lost_lock_holder_uses_new_mount.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
+| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), [`lost_lock_holder_uses_older_mount`](bugs/lost_lock_holder_uses_new_mount.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
 | **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
@@ -62,8 +62,6 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - A snapshot notices [a resumed writer](bugs/snapshot_ignores_resumed_writers.md) only at its heartbeat. Until then, data without checksums [can be another file's](bugs/snapshot_misses_unordered_change.md).
 - [Some data has no checksums](../docs/limits.md#checksums).
 - An [online repair](scrub.md) leaks space, and can leave a link count too high, until an offline repair.
-- An online repair takes a stale entry for a current one if its count misses a moving name of that file, which leaves the link count too low.
-  In 5 of 150 seeds of `LostIndexKeepsNamesOfFilesWhoseOtherLinkMoves`, none of which CI runs, it ends too high.
 - A file whose inode is damaged can be removed or replaced by a rename, but not opened with `O_TRUNC`.
 - `fallocate` loads all leaves of its range at once, which takes about 0.3% of the written size in memory, beyond `cache_size`.
 - A restored copy with the reservations [keeps the secret](bugs/reserved_copy_blocks_original.md) on a device without a WWID, or if none was recorded. It can then block the original.

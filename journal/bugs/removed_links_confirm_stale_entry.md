@@ -14,4 +14,4 @@ locks the inode of every entry with present or removed hard links, one at a time
 
 **Test:** `regressions/damage/removed_links_confirm_stale_entry.py`.
 
-**Open:** A [moving link](moved_link_confirms_stale_entry.md) of a file that has never lost one has the same effect.
+The fix for a [moving link](moved_link_confirms_stale_entry.md) extends this rule to files that have never lost one.

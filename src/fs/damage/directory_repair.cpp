@@ -6,6 +6,7 @@
 #include "format/repair_rules.h"
 #include "fs/damage/inode_check.h"
 #include "fs/damage/name_recovery.h"
+#include "fs/damage/provisional_links.h"
 #include "fs/space/sector_replacement.h"
 
 namespace rollfs {
@@ -16,34 +17,17 @@ constexpr int kMaxRecountCount = 2;
 // One count can miss the directory of a name that moves. After this many, the name counts as lost.
 constexpr int kMaxIncompleteRecountCount = 15;
 
-using NameCounts = std::map<InodeId, uint32_t>;
-
-// Without a link for each name, the removal of the others would free the file.
-Task<Result<>> add_missing_links(const NamespaceServices& services, InodeId id, uint32_t count) {
-  const Result<LockedInode> inode = co_await services.inodes.lock(id, LockMode::kExclusive);
-  if (!inode) {
-    co_return inode.error().code == ESTALE ? Result<>() : require_damage(inode.error());
-  }
-  const Reservation reservation =
-      CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-  if (!(*inode)->is_directory() && (*inode)->get_fields().link_count > 0) {
-    log_warning("inode {} may have more names than links; raising its link count", id.number);
-    (*inode)->modify_fields().link_count += count;
-    services.volume.kernel_cache.invalidate_attributes(id);
-  }
-  co_return {};
-}
-
 class DirectoryRebuilder {
  public:
   // `confirmed_counts` has the names per inode that earlier counts have confirmed in the directory.
   DirectoryRebuilder(const NamespaceServices& services, NameCounter& counter, InodeId id,
-                     NameCounts& confirmed_counts)
+                     NameCounts& confirmed_counts, ProvisionalLinks& provisional_links)
       : services_(services),
         volume_(services.volume),
         counter_(counter),
         id_(id),
-        confirmed_counts_(confirmed_counts) {}
+        confirmed_counts_(confirmed_counts),
+        provisional_links_(provisional_links) {}
 
   // Adds the entries that it keeps to the counter, which has those of all other directories.
   // Returns false, and changes nothing, if an entry needs another count.
@@ -80,8 +64,8 @@ class DirectoryRebuilder {
     }
     // The new index lets any caller remove these names, and the repair can end at any later step.
     for (const InodeId file : unconfirmed_inodes_) {
-      CO_TRY(co_await add_missing_links(services_, file,
-                                        kept_counts_[file] - confirmed_counts_[file]));
+      CO_TRY(co_await provisional_links_.add_links(file,
+                                                   kept_counts_[file] - confirmed_counts_[file]));
     }
     CO_TRY(co_await replace_index());
     volume_.kernel_cache.invalidate_attributes(id_);
@@ -212,10 +196,11 @@ class DirectoryRebuilder {
     });
   }
 
-  // Returns false if the scanned inode `id` can have lost a link since the scan. The count then
-  // lacks a name that the scanned link count includes, which would confirm an outdated entry.
+  // Returns false if a name of the scanned inode `id` can have moved or disappeared since the scan.
+  // The count can then lack a name that the scanned link count includes, which would confirm an
+  // outdated entry.
   Task<Result<bool>> verify_count(InodeId id) {
-    if (!counter_.has_had_hard_links(id)) {
+    if (counter_.has_certain_parent(id)) {
       co_return true;
     }
     const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
@@ -223,8 +208,7 @@ class DirectoryRebuilder {
       CO_TRY(require_damage(fields.error()));
       co_return true;
     }
-    if (fields && fields->link_count > 0 &&
-        !(fields->has_removed_link && counter_.has_changed(id, *fields))) {
+    if (fields && fields->link_count > 0 && !counter_.has_changed(id, *fields)) {
       co_return true;
     }
     inexact_inodes_.insert(id);
@@ -363,6 +347,7 @@ class DirectoryRebuilder {
   NameCounter& counter_;
   InodeId id_;
   NameCounts& confirmed_counts_;
+  ProvisionalLinks& provisional_links_;
   NameCounts kept_counts_;
   LockedDirectory directory_;
   bool is_damaged_ = false;
@@ -379,14 +364,14 @@ class DirectoryRebuilder {
 Task<Result<>> rebuild_index(const NamespaceServices& services, DamageMonitor& monitor, InodeId id,
                              std::optional<NameCounter>& counter, const bool& is_cancelled) {
   NameCounts confirmed_counts;
+  ProvisionalLinks provisional_links(services);
   for (int recount_count = 0;; ++recount_count) {
     counter.emplace(services, id);
-    CO_TRY(co_await counter->scan_records(is_cancelled));
-    CO_TRY(co_await counter->count_names(is_cancelled));
+    CO_TRY(co_await counter->count_all_names(is_cancelled));
     CO_TRY(co_await monitor.begin_repair(id));
-    DirectoryRebuilder rebuilder(services, *counter, id, confirmed_counts);
     const Result<bool> is_rebuilt =
-        co_await rebuilder.rebuild_under_locks(recount_count == kMaxRecountCount);
+        co_await DirectoryRebuilder(services, *counter, id, confirmed_counts, provisional_links)
+            .rebuild_under_locks(recount_count == kMaxRecountCount);
     // The release makes the kernel forget the lost names.
     services.volume.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
     // A directory that has been removed since its repair began can have left unnamed files.
@@ -394,7 +379,7 @@ Task<Result<>> rebuild_index(const NamespaceServices& services, DamageMonitor& m
       co_return Failure(is_rebuilt.error());
     }
     if (is_rebuilt.value_or(true)) {
-      co_return {};
+      co_return co_await provisional_links.remove_disproven_links(is_cancelled);
     }
     count_probe("fs.names_recounted");
   }

@@ -25,6 +25,12 @@ Task<Result<>> NameCounter::scan_records(const bool& is_cancelled) {
   co_return {};
 }
 
+Task<Result<>> NameCounter::count_all_names(const bool& is_cancelled) {
+  CO_TRY(co_await scan_records(is_cancelled));
+  CO_TRY(co_await visit_records(is_cancelled, &NameCounter::add_directory_record));
+  co_return co_await count_names(is_cancelled);
+}
+
 Task<Result<>> NameCounter::find_changed_links(const bool& is_cancelled) {
   if (has_hard_links_) {
     CO_TRY(co_await visit_records(is_cancelled, &NameCounter::compare_record));
@@ -80,6 +86,16 @@ void NameCounter::add_record(RecordNumber number, const Metadata& record) {
     add_directory({number, fields.generation});
   }
   has_hard_links_ |= fields.link_count > 1;
+}
+
+void NameCounter::add_directory_record(RecordNumber number, const Metadata& record) {
+  if (record.type != MetadataType::kInode) {
+    return;
+  }
+  if (const Result<InodeRecord> inode = decode_inode(record, superblock_);
+      inode && inode->fields.link_count > 0 && S_ISDIR(inode->fields.mode)) {
+    add_directory({number, inode->fields.generation});
+  }
 }
 
 void NameCounter::compare_record(RecordNumber number, const Metadata& record) {
@@ -203,15 +219,14 @@ uint32_t NameCounter::get_link_count(InodeId id) const {
 
 uint32_t NameCounter::count_missing_names(InodeId id, bool requires_certainty) const {
   const ScannedInode& inode = *find_inode(id);
-  const bool is_certain = inode.link_count == 1 && inode.has_removed_link == 0 && inode.parent != 0;
-  return (is_certain ? inode.parent == rebuilt_directory_.number : !requires_certainty)
+  return (has_certain_parent(id) ? inode.parent == rebuilt_directory_.number : !requires_certainty)
              ? inode.link_count - std::min(inode.name_count, inode.link_count)
              : 0;
 }
 
-bool NameCounter::has_had_hard_links(InodeId id) const {
+bool NameCounter::has_certain_parent(InodeId id) const {
   const ScannedInode& inode = *find_inode(id);
-  return inode.link_count > 1 || inode.has_removed_link != 0;
+  return inode.link_count == 1 && inode.has_removed_link == 0 && inode.parent != 0;
 }
 
 bool NameCounter::has_changed(InodeId id, const InodeFields& fields) const {

@@ -26,6 +26,10 @@ class NameCounter {
   // Lists each directory that the scan or an entry has shown since the last call. All buckets that
   // name a damaged directory count as its own, since its repair can keep them.
   Task<Result<>> count_names(const bool& is_cancelled);
+  // Both steps, and between them a second search for directories. The first one can miss a new
+  // directory with a name that the scanned link count includes, and a rename can hide it from the
+  // listings. So this count includes every name of an inode that has not changed since the scan.
+  Task<Result<>> count_all_names(const bool& is_cancelled);
   // Reads all records again, to find the hard links that may have moved during count_names(). A
   // name that was counted twice hides a lost one.
   Task<Result<>> find_changed_links(const bool& is_cancelled);
@@ -43,8 +47,8 @@ class NameCounter {
   // Returns how many of the names that the scanned inode `id` lacks can have been in the rebuilt
   // directory, or with `requires_certainty` must have been there.
   [[nodiscard]] uint32_t count_missing_names(InodeId id, bool requires_certainty) const;
-  // Returns whether the scanned inode `id` had several links at the scan or earlier.
-  [[nodiscard]] bool has_had_hard_links(InodeId id) const;
+  // Returns whether the scanned inode `id` had one name, in its last parent.
+  [[nodiscard]] bool has_certain_parent(InodeId id) const;
   // Compares the present `fields` of the scanned inode `id` with those of the scan.
   [[nodiscard]] bool has_changed(InodeId id, const InodeFields& fields) const;
   // Returns the inodes with fewer names than links, those of find_changed_links(), and the
@@ -74,6 +78,7 @@ class NameCounter {
   Task<Result<>> visit_records(const bool& is_cancelled,
                                void (NameCounter::*visit_record)(RecordNumber, const Metadata&));
   void add_record(RecordNumber number, const Metadata& record);
+  void add_directory_record(RecordNumber number, const Metadata& record);
   void compare_record(RecordNumber number, const Metadata& record);
   void add_directory(InodeId id);
   Task<Result<Entries>> read_listed_entries(InodeId directory);
