@@ -67,11 +67,9 @@ target_compile_definitions(mount_test
                            PRIVATE ROLLFS_FAKE_SUCCESSOR="$<TARGET_FILE:fake_successor>")
 add_dependencies(mount_test rollfs fake_successor)
 
-add_library(wire_recorder MODULE mount/wire_recorder/main.cpp)
-target_compile_definitions(mount_test PRIVATE ROLLFS_WIRE_RECORDER="$<TARGET_FILE:wire_recorder>")
-add_previous_release(mount_test 1.2.1)
+add_previous_release(mount_test 1.3.1)
 add_library(late_worker MODULE mount/late_worker/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_LATE_WORKER="$<TARGET_FILE:late_worker>")
 add_library(slow_store MODULE mount/slow_store/main.cpp)
 target_compile_definitions(mount_test PRIVATE ROLLFS_SLOW_STORE="$<TARGET_FILE:slow_store>")
-add_dependencies(mount_test late_worker slow_store wire_recorder release_1.2.0)
+add_dependencies(mount_test late_worker slow_store release_1.3.0)

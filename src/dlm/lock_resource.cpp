@@ -259,10 +259,7 @@ void LockResource::notify_holders(LockRouter& router, const LockTable<LockResour
     if (holder.mode != holder.announced_mode) {
       // N readers would otherwise get N watchers each.
       const size_t max_watcher_count =
-          holder.mode == LockMode::kProtectedRead &&
-                  has_feature(router.get_view().active_version, kWatcherLimitFeature)
-              ? kMaxReaderWatcherCount
-              : SIZE_MAX;
+          holder.mode == LockMode::kProtectedRead ? kMaxReaderWatcherCount : SIZE_MAX;
       router.send_to_client(holder.node,
                             LockGrant{name_, holder.announced_mode, holder.mode, conflicts, value_,
                                       list_watchers(holder.node, max_watcher_count, resources)});

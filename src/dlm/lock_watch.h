@@ -9,8 +9,7 @@ namespace rollfs {
 inline constexpr uint8_t kWatchTypeOffset = 128;
 // Watchers do not conflict with each other, and nobody requests another mode.
 inline constexpr LockMode kWatchMode = LockMode::kConcurrentRead;
-// With this feature, a PR grant that lists kMaxReaderWatcherCount watchers can have omitted others.
-inline constexpr ProtocolFeature kWatcherLimitFeature{kProtocol13};
+// A PR grant that lists kMaxReaderWatcherCount watchers can have omitted others.
 inline constexpr size_t kMaxReaderWatcherCount = 16;
 
 // A node watches `name` by holding this lock in kWatchMode. Each grant of `name` lists the other

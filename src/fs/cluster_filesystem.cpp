@@ -119,7 +119,6 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     volume_.is_changing_version = true;
     set_usable_version(std::min(volume_.view->active_version, target));
-    co_await open_files_.get_permissions().drain_publications();
     CO_TRY(co_await pending_.insert_all_names());
     co_return co_await log_.checkpoint();
   }

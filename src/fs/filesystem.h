@@ -314,13 +314,9 @@ class KernelCache {
   virtual Task<> update_size(InodeId /*id*/, uint64_t /*size*/, bool /*may_have_shrunk*/) {
     co_return;
   }
-  // The same for the permissions, under protocol 1.2.
-  virtual Task<> update_ownership(InodeId /*id*/) { co_return; }
   // Returns when the cached permissions are those of `attributes`, which are current meanwhile
   // unless `version` is repeated. Must not wait for a call of the filesystem.
-  virtual Task<> update_permissions(Attributes attributes, uint64_t /*version*/) {
-    return update_ownership(attributes.id);
-  }
+  virtual Task<> update_permissions(Attributes /*attributes*/, uint64_t /*version*/) { co_return; }
   // Starts to store the permissions that a failed node may have changed without sending them.
   virtual void refresh_permissions() {}
 

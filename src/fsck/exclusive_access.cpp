@@ -120,7 +120,7 @@ Task<Result<>> ExclusiveAccess::load_view(RepairReport& report) {
   const std::vector<Heartbeat> heartbeats =
       CO_TRY(co_await read_all_heartbeats(disk_, superblock_));
   const ProtocolVersion oldest_version =
-      superblock_.has_format_2 ? kFormat2Feature.first_version : versions.front();
+      superblock_.has_format_2 ? versions.front() : kRetiredVersions.back();
   const ProtocolVersion version = find_later_version(heartbeats, header ? header->epoch : 0)
                                       .value_or(header ? header->active_version : oldest_version);
   if (!choose_cold_start_version(version, versions)) {

@@ -193,7 +193,7 @@ class Joiner {
     co_return Failure(error);
   }
 
-  // A coordinator of release 1.2.1 admits release 1.2.0, which must not end an existing mount.
+  // A coordinator of release 1.3.1 admits release 1.3.0, which must not end an existing mount.
   [[nodiscard]] Result<> check_releases() const {
     return context_.options.is_rejoining ? Result<>() : check_member_releases(*view_);
   }

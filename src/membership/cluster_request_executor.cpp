@@ -22,15 +22,6 @@ Result<> switch_version(View& next, const View& voters, ProtocolVersion target) 
   log_info("view {} changes the protocol from {} to {}", next.epoch,
            format_version(next.active_version), format_version(target));
   next.active_version = target;
-  if (!has_feature(target, kQuarantineFeature)) {
-    next.quarantine = {};  // Only disk format 2, which forbids a rollback, has redirections.
-  }
-  if (!has_feature(target, kSlowMemberFeature)) {
-    next.evictions.clear();
-    for (Member& member : next.members) {
-      member.lag_cause = LagCause::kNone;
-    }
-  }
   return {};
 }
 

@@ -56,22 +56,8 @@ void Coordinator::record_replay(NodeId replayer, NodeId victim) {
   const PendingRecovery* recovery = member_.get_view()->find_recovery(victim);
   if (recovery != nullptr && recovery->replayer == replayer) {
     replayed_.insert(victim);
-    replay_times_[victim.slot] = context_.loop.get_time();
     trigger_.signal();
   }
-}
-
-// In disk format 1, a new log erases the outcome of the replay, which the failed node needs to
-// finish its interrupted calls. A view with a quarantine lists such logs itself.
-std::set<SlotIndex> Coordinator::list_avoided_slots() const {
-  std::set<SlotIndex> slots;
-  for (const auto& [slot, time] : replay_times_) {
-    if (!has_feature(member_.get_view()->active_version, kQuarantineFeature) &&
-        context_.loop.get_time() < time + kQuarantineDuration) {
-      slots.insert(slot);
-    }
-  }
-  return slots;
 }
 
 Task<Result<Bytes>> Coordinator::handle_call(Bytes bytes) {
@@ -254,7 +240,7 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     return make_error(EBUSY, "the cluster is changing its protocol version");
   }
   if (const Result<> result = check_release("this node", candidate.software_version); !result) {
-    // Release 1.2.0 repeats its request after any other error code.
+    // An older release repeats its request after any other error code.
     return make_error(ENOSPC, "join refused: {}", result.error().message);
   }
   const Duration delay =
@@ -264,7 +250,7 @@ Result<NodeId> Coordinator::admit_candidate(View& next, const Member& candidate,
     return make_error(EBUSY, "{} was evicted repeatedly and may rejoin in {} ms",
                       candidate.node_name, delay / 1ms);
   }
-  return admit_member(next, candidate, context_.superblock, list_avoided_slots());
+  return admit_member(next, candidate, context_.superblock);
 }
 
 // Without a successor, this member stays until the others have failed and have been recovered.

@@ -47,7 +47,6 @@ class Coordinator {
 
   void add_stall_victim(ClusterHealth& cluster);
   void remove_members(View& next, const ClusterHealth& cluster);
-  [[nodiscard]] std::set<SlotIndex> list_avoided_slots() const;
   Result<NodeId> admit_candidate(View& next, const Member& candidate,
                                  const std::vector<ReservationKey>& keys);
   void hand_over_if_departing(View& next, const ClusterHealth& cluster);
@@ -82,7 +81,6 @@ class Coordinator {
   std::set<NodeId> fencing_started_;
   std::set<NodeId> lease_expired_;
   std::set<NodeId> replayed_;
-  std::map<SlotIndex, TimePoint> replay_times_;  // Of the last replay under this coordinator.
   RateLimit refusal_log_limit_{1s, 16};
   QuarantineServer quarantine_server_{context_, member_, requests_, lease_expired_};
   TaskScope fencing_tasks_;

@@ -53,16 +53,11 @@ void LocalMember::add_reports(Heartbeat& heartbeat) {
   const TimePoint now = context_.loop.get_time();
   const LagReport lag = lag_meter_.take_report(
       {read_cpu_time(context_.environment), context_.volume_disk.get_transferred_size()}, now);
-  if (view_ && has_feature(view_->active_version, kSlowMemberFeature)) {
+  if (view_) {
     heartbeat.lag = lag;
     if (context_.callbacks.report_stall && heartbeat.unreachable_peers.empty()) {
       heartbeat.stall = context_.callbacks.report_stall();
     }
-  } else if (view_ && context_.callbacks.report_stall && !is_leaving_ &&
-             own_stall_detector_.is_stuck(*view_, id_, context_.callbacks.report_stall(), now)) {
-    // The request of the next incarnation to join has this one evicted at once.
-    count_probe("membership.stuck_member_resigned");
-    end_membership(make_error(kErrorFenced, "it is stuck with a lock that other nodes wait for"));
   }
   stall_ = heartbeat.stall;
   lag_detector_.record_heartbeat({.id = id_, .sequence = ++report_count_, .lag = heartbeat.lag},

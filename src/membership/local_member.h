@@ -9,7 +9,6 @@
 #include "membership/lag_meter.h"
 #include "membership/membership_context.h"
 #include "membership/messages.h"
-#include "membership/own_stall_detector.h"
 
 namespace rollfs {
 
@@ -108,7 +107,6 @@ class LocalMember {
   FailureHistory failure_history_;
   LagMeter lag_meter_;
   LagDetector lag_detector_;
-  OwnStallDetector own_stall_detector_;
   uint64_t report_count_ = 0;
   std::optional<StallReport> stall_;
   std::map<NodeId, EvictionCause> depositions_;

@@ -51,8 +51,7 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
       suspicions_[member.id] = {.backoff_end = now + history->second.demotion_backoff};
     }
     const bool was_suspect = std::exchange(member.is_suspect, is_suspect(next, member, now));
-    const LagCause earlier_cause =
-        std::exchange(member.lag_cause, get_lag_cause(next, member, now));
+    const LagCause earlier_cause = std::exchange(member.lag_cause, get_lag_cause(member, now));
     if (member.lag_cause != LagCause::kNone && member.lag_cause != earlier_cause) {
       count_probe("membership.demoted");
       log_warning("view {} demotes node {} ({}): {}: {}", next.epoch, member.id.slot,
@@ -66,9 +65,8 @@ void SuspicionTracker::mark_suspects(View& next, TimePoint now) {
   }
 }
 
-LagCause SuspicionTracker::get_lag_cause(const View& view, const Member& member,
-                                         TimePoint now) const {
-  if (!member.is_suspect || !has_feature(view.active_version, kSlowMemberFeature)) {
+LagCause SuspicionTracker::get_lag_cause(const Member& member, TimePoint now) const {
+  if (!member.is_suspect) {
     return LagCause::kNone;
   }
   const Suspicion& suspicion = suspicions_.at(member.id);

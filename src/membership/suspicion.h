@@ -40,7 +40,7 @@ class SuspicionTracker {
   };
 
   void record_failure(const Member& member, bool is_unreachable, TimePoint now);
-  [[nodiscard]] LagCause get_lag_cause(const View& view, const Member& member, TimePoint now) const;
+  [[nodiscard]] LagCause get_lag_cause(const Member& member, TimePoint now) const;
   [[nodiscard]] bool is_suspect(const View& view, const Member& member, TimePoint now) const;
 
   const LagDetector& lag_detector_;

@@ -10,7 +10,7 @@ namespace rollfs {
 namespace {
 
 constexpr size_t kMaxNamedNodeCount = 8;
-constexpr const char* kOldestCompatibleRelease = "1.2.1";
+constexpr const char* kOldestCompatibleRelease = "1.3.1";
 
 std::set<ProtocolVersion> collect_versions(const View& view,
                                            std::span<const ProtocolVersion> local_versions) {

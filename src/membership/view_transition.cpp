@@ -75,8 +75,7 @@ View begin_next_view(const View& view, uint64_t writer_key) {
   return next;
 }
 
-Result<NodeId> admit_member(View& next, Member candidate, const Superblock& superblock,
-                            const std::set<SlotIndex>& avoided_slots) {
+Result<NodeId> admit_member(View& next, Member candidate, const Superblock& superblock) {
   TRY(check_version_support(next.active_version, candidate.supported_versions));
   const SlotIndex slot_count = superblock.slot_count;
   const std::vector<SlotIndex> free_slots = list_free_slots(next, slot_count);
@@ -85,13 +84,7 @@ Result<NodeId> admit_member(View& next, Member candidate, const Superblock& supe
                       "no slot is free: of {}, {} have members and {} await recovery", slot_count,
                       next.members.size(), next.recoveries.size());
   }
-  const auto preferred_slot = std::ranges::find_if(
-      free_slots, [&](SlotIndex slot) { return !avoided_slots.contains(slot); });
-  const bool is_preferred_usable = preferred_slot != free_slots.end() &&
-                                   *preferred_slot < get_first_spare_slot(next, superblock);
-  const std::optional<SlotIndex> slot = choose_slot(
-      next, superblock,
-      std::span(is_preferred_usable ? preferred_slot : free_slots.begin(), free_slots.end()));
+  const std::optional<SlotIndex> slot = choose_slot(next, superblock, free_slots);
   if (!slot) {
     return make_error(EBUSY, "the table of slot {} is in use as spare space", free_slots.front());
   }
@@ -167,9 +160,6 @@ void evict_member(View& next, NodeId id) {
 }
 
 void record_eviction(View& next, const std::string& node_name, EvictionCause cause) {
-  if (!has_feature(next.active_version, kSlowMemberFeature)) {
-    return;
-  }
   std::vector<EvictionRecord>& records = next.evictions;
   erase_eviction(next, node_name);
   if (records.size() == kMaxEvictionRecordCount) {

@@ -16,9 +16,7 @@ View begin_next_view(const View& view, uint64_t writer_key);
 // Adds `candidate` in the lowest free slot and registers its node. Changes nothing and fails with
 // EPROTONOSUPPORT, EBUSY (a slot will be free after recovery), EUSERS (every slot has a member) or
 // ENOSPC (the view record is full).
-// It takes one of `avoided_slots` only if the alternative is a slot that serves as spare space.
-Result<NodeId> admit_member(View& next, Member candidate, const Superblock& superblock,
-                            const std::set<SlotIndex>& avoided_slots = {});
+Result<NodeId> admit_member(View& next, Member candidate, const Superblock& superblock);
 
 // Replaces the versions of a member and of its registration. Fails with EPERM if it is no member or
 // would lack the active version, and with ENOSPC if the view record is full.

@@ -89,10 +89,7 @@ Task<Result<>> Incarnation::recover_slot(SlotIndex slot) {
 }
 
 Task<Result<>> Incarnation::prepare_version_change(ProtocolVersion target) {
-  std::vector<Task<Result<>>> preparations;
-  preparations.push_back(filesystem_->prepare_version_change(target));
-  preparations.push_back(disk_features_->prepare_version_change(target));
-  return run_all(dependencies_.environment.loop, std::move(preparations));
+  return filesystem_->prepare_version_change(target);
 }
 
 void Incarnation::apply_secrets() {

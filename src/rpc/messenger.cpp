@@ -14,6 +14,9 @@
 namespace rollfs {
 namespace {
 
+// Only the tests of the wire format use a version without it.
+constexpr ProtocolFeature kEncryptionFeature{kProtocol13};
+
 // The limit on accepted connections that belong to no session: handshakes and calls.
 constexpr size_t kMaxPendingConnectionCount = 4096;
 // The connection of a further inspection is closed. They never count against joins and sessions.

@@ -47,18 +47,18 @@ Result<> check_version_support(ProtocolVersion active, std::span<const ProtocolV
       "join refused: the cluster uses protocol version {}, the joining node supports {}{}",
       format_version(active), format_versions(supported),
       contains_version(kRetiredVersions, active)
-          ? "; upgrade every node to release 1.2.1 and run `rollfs upgrade finalize` first, or "
-            "unmount every node"
+          ? "; upgrade every node to release 1.3.1 and run `rollfs upgrade finalize --format 2` "
+            "first, or unmount every node"
           : "");
 }
 
-// Protocol 1.2 reads the view records and log entries of the retired versions, and nothing else
+// Protocol 1.3 reads the view records and log entries of the retired versions, and nothing else
 // outlives a cluster.
 Result<ProtocolVersion> choose_cold_start_version(ProtocolVersion stored,
                                                   std::span<const ProtocolVersion> supported) {
   if (contains_version(kRetiredVersions, stored) && !contains_version(supported, stored) &&
-      contains_version(supported, kProtocol12)) {
-    return kProtocol12;
+      contains_version(supported, kProtocol13)) {
+    return kProtocol13;
   }
   TRY(check_version_support(stored, supported));
   return stored;

@@ -24,29 +24,17 @@ constexpr bool has_feature(ProtocolVersion version, ProtocolFeature feature) {
 
 // The feature table: each version, followed by the ProtocolFeature constants that it adds. Other
 // code tests a feature and never compares versions. See docs/design/adding-a-version.md.
-inline constexpr ProtocolVersion kProtocol12{.major = 1, .minor = 2};
-
 inline constexpr ProtocolVersion kProtocol13{.major = 1, .minor = 3};
-// The volume may have disk format 2, which then forbids a rollback.
-inline constexpr ProtocolFeature kFormat2Feature{kProtocol13};
-// View::quarantine, its membership messages, and view records in both copies.
+// View::quarantine, and view records in both copies. Only a stopped volume can lack it.
 inline constexpr ProtocolFeature kQuarantineFeature{kProtocol13};
-// A rejoined node can ask the server whether it has applied a forwarded write.
-inline constexpr ProtocolFeature kWriteQueryFeature{kProtocol13};
-// Permission updates and holder queries on Channel::kOpenFile.
-inline constexpr ProtocolFeature kPermissionUpdateFeature{kProtocol13};
-// Heartbeat::lag, Heartbeat::stall, Member::lag_cause and View::evictions.
-inline constexpr ProtocolFeature kSlowMemberFeature{kProtocol13};
-// Every peer connection is encrypted, and the secret can be rotated.
-inline constexpr ProtocolFeature kEncryptionFeature{kProtocol13};
 
 inline constexpr ProtocolVersion kProtocol14{.major = 1, .minor = 4};
 
 // In ascending order.
-inline constexpr std::array kSupportedVersions{kProtocol12, kProtocol13, kProtocol14};
+inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};
 
 // No node of this binary speaks these, but a cold start migrates a volume that was left at one.
-inline constexpr auto kRetiredVersions = std::to_array<ProtocolVersion>({{1, 0}, {1, 1}});
+inline constexpr auto kRetiredVersions = std::to_array<ProtocolVersion>({{1, 0}, {1, 1}, {1, 2}});
 
 // Returns the versions of kSupportedVersions that are at most `limit`.
 std::vector<ProtocolVersion> get_supported_versions(std::optional<ProtocolVersion> limit = {});

@@ -27,7 +27,7 @@ struct OwnerHooks : RecordingHooks {
 class LockOwnerTest : private OwnerHooks, public LockFixture {
  protected:
   LockOwnerTest() {
-    get_cluster().set_active_version(kProtocol12);
+    get_cluster().set_active_version(kProtocol13);
     get_cluster().set_backup(get_node(kOwner).get_id(), get_node(2).get_id(), true);
     publish_view();
     manager = &get_manager(kOwner);

@@ -12,7 +12,7 @@ constexpr LockName kOtherSparseLock{.type = kSparseLock.type, .number = 0xbf5847
 class SparseLockTest : public LockFixture {
  protected:
   SparseLockTest() : LockFixture({.sparse_type = kSparseLock.type}) {
-    get_cluster().set_active_version(kProtocol12);
+    get_cluster().set_active_version(kProtocol13);
     set_backup(0, 1, true);
     set_backup(3, 1, true);
     publish_view();

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 class LockWatchTest : public LockFixture {
  protected:
   LockWatchTest() {
-    get_cluster().set_active_version(kProtocol12);
+    get_cluster().set_active_version(kProtocol13);
     publish_view();
   }
 

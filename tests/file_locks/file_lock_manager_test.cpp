@@ -239,8 +239,8 @@ TEST_F(FileLockManagerTest, ReleasesTheLocksOfANodeThatLeaves) {
 }
 
 TEST_F(FileLockManagerTest, KeepsLocksAndDeliversAnUnlockAcrossAVersionChange) {
-  constexpr ProtocolVersion kOld = kProtocol12;
-  constexpr ProtocolVersion kNew = kProtocol13;
+  constexpr ProtocolVersion kOld = kProtocol13;
+  constexpr ProtocolVersion kNew = kProtocol14;
   cluster_.emplace(SimulatedClusterOptions{.initial_protocol = kOld});
   for (size_t index = 0; index < 3; ++index) {
     get_node(index).get_options().supported_versions = {kOld, kNew};

@@ -320,8 +320,8 @@ TEST(DirectoryTimesCodecTest, MatchesGoldenBytes) {
       "220000000000000033000000"
       "4400"
       "550000000000000066000000";
-  Bytes message = encode_scratch_times(kProtocol12, ScratchTimesKind::kReplyEnd, {&times, 1});
-  EXPECT_EQ(fmt::format("{:02x}", fmt::join(message, "")), "0100020002" + payload);
+  Bytes message = encode_scratch_times(kProtocol13, ScratchTimesKind::kReplyEnd, {&times, 1});
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(message, "")), "0100030002" + payload);
   EXPECT_THAT(require_value(decode_scratch_times(message)).times, testing::ElementsAre(times));
   message.pop_back();
   EXPECT_EQ(get_error_code(decode_scratch_times(message)), EPROTO);

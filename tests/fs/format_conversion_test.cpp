@@ -4,7 +4,6 @@
 #include "fs/damage_fixture.h"
 #include "fsck/repair.h"
 #include "node/incarnation.h"
-#include "rpc/protocol_version.h"
 
 namespace rollfs {
 namespace {
@@ -133,33 +132,11 @@ TEST_P(FormatConversionTest, KeepsDataTimesAndAFullRootOnAFullVolume) {
   EXPECT_TRUE(get_node(0).get_status().has_unverified_data);
 }
 
-TEST_P(FormatConversionTest, NeedsProtocol13) {
-  create_volume(1, 1);
-  ASSERT_OK(get_node(0).change_version(kProtocol12));
-  EXPECT_EQ(get_error_code(enable_format_2(1)), EPERM);
-  EXPECT_FALSE(read_superblock().has_format_2);
-}
-
-TEST_P(FormatConversionTest, NeverSucceedsTogetherWithARollback) {
-  std::set<bool> outcomes;
-  for (Duration delay = 0ms; delay < 6ms; delay += 300us) {
-    create_volume(0, 0);
-    PendingCall rollback(get_node(1), get_node(1).run_version_change(kProtocol12), 2ms);
-    PendingCall enabling(get_node(2), get_node(2).get_daemon().enable_format_2(), delay);
-    const bool is_enabled = enabling.wait_for_result().has_value();
-    ASSERT_NE(rollback.wait_for_result().has_value(), is_enabled);
-    ASSERT_EQ(read_superblock().has_format_2, is_enabled);
-    outcomes.insert(is_enabled);
-  }
-  EXPECT_EQ(outcomes.size(), 2);
-}
-
-TEST_P(FormatConversionTest, FeatureInOnlyTheBackupSuperblockForbidsARollback) {
+TEST_P(FormatConversionTest, ResumesWithTheFeatureInOnlyTheBackupSuperblock) {
   create_volume(1, 1);
   Superblock backup = read_superblock();
   backup.has_format_2 = backup.is_converting = true;
   get_disk().write_image(backup.get_backup_offset().value_or(0), encode_superblock(backup));
-  EXPECT_EQ(get_error_code(get_node(0).change_version(kProtocol12)), EPERM);
   ASSERT_OK(enable_format_2(0));
   expect_complete_conversion();
 }

@@ -9,10 +9,10 @@ namespace rollfs {
 namespace {
 
 constexpr std::string_view kRequestHex =
-    "0100 0200 01 0807060504030201 0900000000000000 0a000000 00ca9a3b00000000"
+    "0100 0300 01 0807060504030201 0900000000000000 0a000000 00ca9a3b00000000"
     "0b00000000000000 0c000000 0010000000000000 03 01000000 0d00000000000000 6162";
 constexpr std::string_view kReplyHex =
-    "0100 0200 02 0807060504030201 0000000000000000 00000000 00ca9a3b00000000 01 01";
+    "0100 0300 02 0807060504030201 0000000000000000 00000000 00ca9a3b00000000 01 01";
 
 TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
   const WriteRequest request{.id = 0x0102030405060708,
@@ -24,27 +24,26 @@ TEST(ForwardingCodecTest, MatchesTheGoldenBytes) {
                              .clears_privileges = true,
                              .acknowledged_ids = {13},
                              .data = parse_hex("6162")};
-  EXPECT_EQ(encode_forwarding_message(kProtocol12, request), parse_hex(kRequestHex));
+  EXPECT_EQ(encode_forwarding_message(kProtocol13, request), parse_hex(kRequestHex));
   EXPECT_EQ(decode_forwarding_message(parse_hex(kRequestHex)),
-            (ForwardingMessage{kProtocol12, request}));
+            (ForwardingMessage{kProtocol13, request}));
 
   const WriteReply reply{.id = request.id,
                          .outcome = WriteOutcome::kStale,
                          .is_contended = true,
                          .server_time = TimePoint(1s)};
-  EXPECT_EQ(encode_forwarding_message(kProtocol12, reply), parse_hex(kReplyHex));
+  EXPECT_EQ(encode_forwarding_message(kProtocol13, reply), parse_hex(kReplyHex));
   EXPECT_EQ(decode_forwarding_message(parse_hex(kReplyHex)),
-            (ForwardingMessage{kProtocol12, reply}));
+            (ForwardingMessage{kProtocol13, reply}));
 }
 
-TEST(ForwardingCodecTest, QueryMatchesTheGoldenBytesAndNeedsProtocol13) {
+TEST(ForwardingCodecTest, QueryMatchesTheGoldenBytes) {
   const WriteRequest query{.id = 1, .file = {11, 12}, .deadline = TimePoint(1s), .is_query = true};
   const Bytes bytes = parse_hex(
       "0100 0300 01 0100000000000000 0000000000000000 00000000 00ca9a3b00000000"
       "0b00000000000000 0c000000 0000000000000000 08 00000000");
   EXPECT_EQ(encode_forwarding_message(kProtocol13, query), bytes);
   EXPECT_EQ(decode_forwarding_message(bytes), (ForwardingMessage{kProtocol13, query}));
-  EXPECT_FALSE(decode_forwarding_message(encode_forwarding_message(kProtocol12, query)));
 }
 
 TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytes) {
@@ -52,12 +51,12 @@ TEST(ForwardingCodecTest, ReadMessagesMatchTheGoldenBytes) {
   const ReadReply reply{.id = 1, .inode = {std::byte{5}}, .data = parse_hex("6162")};
   const std::string header = "0100000000000000" + std::string(40, '0');
   Bytes request_bytes =
-      parse_hex("0100 0200 03" + header + "0b00000000000000 0c000000 0010000000000000 02000000");
-  Bytes reply_bytes = parse_hex("0100 0200 04" + header + "05" + std::string(126, '0') + "6162");
-  EXPECT_EQ(encode_forwarding_message(kProtocol12, request), request_bytes);
-  EXPECT_EQ(decode_forwarding_message(request_bytes), (ForwardingMessage{kProtocol12, request}));
-  EXPECT_EQ(encode_forwarding_message(kProtocol12, reply), reply_bytes);
-  EXPECT_EQ(decode_forwarding_message(reply_bytes), (ForwardingMessage{kProtocol12, reply}));
+      parse_hex("0100 0300 03" + header + "0b00000000000000 0c000000 0010000000000000 02000000");
+  Bytes reply_bytes = parse_hex("0100 0300 04" + header + "05" + std::string(126, '0') + "6162");
+  EXPECT_EQ(encode_forwarding_message(kProtocol13, request), request_bytes);
+  EXPECT_EQ(decode_forwarding_message(request_bytes), (ForwardingMessage{kProtocol13, request}));
+  EXPECT_EQ(encode_forwarding_message(kProtocol13, reply), reply_bytes);
+  EXPECT_EQ(decode_forwarding_message(reply_bytes), (ForwardingMessage{kProtocol13, reply}));
 
   request_bytes.pop_back();
   reply_bytes.resize(reply_bytes.size() + kMaxForwardedReadSize - 1);

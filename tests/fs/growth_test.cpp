@@ -149,12 +149,11 @@ TEST_P(GrowthTest, SuccessorOfLiveUpgradeKeepsNewGroupsAndAnswers) {
 }
 
 TEST_P(GrowthTest, ContinuesAcrossARollback) {
-  use_format_1();
   start_small_cluster();
   cluster_->get_disk().grow_disk(kGrownSize);
   get_node(2).set_device_size_limit(kInitialSize);
   PendingCall<GrowthResult> call(get_node(0), get_node(0).get_daemon().grow_volume());
-  require_value(get_node(1).change_version(kProtocol12));
+  require_value(get_node(1).change_version(kProtocol13));
   ASSERT_FALSE(call.is_finished());
   get_node(2).set_device_size_limit(UINT64_MAX);
   require_value(call.wait_for_result());
@@ -236,8 +235,8 @@ TEST_P(GrowthFaultTest, LeavesCleanVolumeAfterPowerLoss) {
 }
 
 TEST(GrowthMessageTest, HasGoldenBytesAndRejectsOthers) {
-  const GrowthMessage message{kProtocol12, GrowthMessageType::kAnswer, 0x0807'0605'0403'0201, 9};
-  const std::string golden("\1\0\2\0\2\1\2\3\4\5\6\7\10\11\0\0\0", 17);
+  const GrowthMessage message{kProtocol13, GrowthMessageType::kAnswer, 0x0807'0605'0403'0201, 9};
+  const std::string golden("\1\0\3\0\2\1\2\3\4\5\6\7\10\11\0\0\0", 17);
   EXPECT_EQ(as_text(encode_growth_message(message)), golden);
   EXPECT_EQ(decode_growth_message(as_bytes(golden)), message);
   EXPECT_EQ(get_error_code(decode_growth_message(as_bytes(golden + "x"))), EPROTO);

@@ -190,14 +190,14 @@ TEST_P(ManyWatchersTest, WriterLearnsWhichNodesHaveClosedTheFile) {
 }
 
 TEST_P(ManyWatchersTest, SizesArriveAcrossAnUpgradeAndTheLossOfTheRelayAndARollback) {
-  open_everywhere({.node_count = 12, .format = 1});
+  open_everywhere({.node_count = 12});
   calls_.emplace_back(get_node(clients_[0]), resize_and_check(1500));
   cluster_->advance_clock(generate_delay(10ms));
   ASSERT_OK(get_node(master_).upgrade());
   cluster_->advance_clock(100ms + generate_delay(10ms));
   kill_node(master_);
   ASSERT_FALSE(calls_.front().is_finished());
-  ASSERT_OK(get_node(clients_[1]).change_version(kProtocol12));
+  ASSERT_OK(get_node(clients_[1]).change_version(kProtocol13));
   finish_calls();
   EXPECT_GT(probes_.get_count("fs.size_relayed"), 1);
 }
@@ -342,9 +342,9 @@ TEST_P(OpenFileTest, SecondWriteSucceedsInTimeWhileAWatcherIsUnreachable) {
 }
 
 TEST_P(OpenFileTest, WatchesFilesAcrossVersionChanges) {
-  create_shared_file({.node_count = 3, .initial_protocol = kProtocol12});
+  create_shared_file({.node_count = 3, .initial_protocol = kProtocol13});
   ASSERT_OK(open_descriptor(1, kRead));
-  for (const auto& [version, size] : {std::pair(kProtocol13, 200), {kProtocol12, 100}}) {
+  for (const auto& [version, size] : {std::pair(kProtocol14, 200), {kProtocol13, 100}}) {
     ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).truncate_file(id_, size));
     EXPECT_EQ(get_cached_size(1), size);
@@ -431,10 +431,10 @@ TEST_P(OpenFileFaultTest, AppendsReachAReaderAcrossUpgradesAndTheLossOfTheServer
 }
 
 TEST(OpenFileCodecTest, EncodesTheDocumentedBytesAndRejectsOthers) {
-  const OpenFileMessage message{kProtocol12, 7, SizeUpdate{{5, 6}, {300, 9}, true}};
+  const OpenFileMessage message{kProtocol13, 7, SizeUpdate{{5, 6}, {300, 9}, true}};
   Bytes bytes = encode_open_file_message(message);
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(bytes, "")),
-            "01000200010700000000000000"
+            "01000300010700000000000000"
             "050000000000000006000000"
             "2c01000000000000090000000000000001");
   EXPECT_EQ(require_value(decode_open_file_message(bytes)), message);
@@ -448,7 +448,7 @@ TEST(OpenFileCodecTest, EncodesTheDocumentedBytesAndRejectsOthers) {
   for (const OpenFileMessageBody& body :
        {OpenFileMessageBody(UseQuery{{5, 6}, ExclusiveUse::kExecute}),
         OpenFileMessageBody(WatcherReply::kInUse)}) {
-    bytes = encode_open_file_message({kProtocol12, 7, body});
+    bytes = encode_open_file_message({kProtocol13, 7, body});
     EXPECT_EQ(require_value(decode_open_file_message(bytes)).body, body);
     bytes.back() = std::byte{3};
     EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);

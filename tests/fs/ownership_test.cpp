@@ -159,19 +159,18 @@ TEST_P(OwnershipTest, ReplayOfAFormerOwnerKeepsTheChangeOfTheNextWriter) {
 }
 
 TEST_P(OwnershipTest, OwnerEndsWithARollbackOrALiveUpgrade) {
-  use_format_1();
   ASSERT_OK(get_node(1).write_file("/shared/file", data_));
   ASSERT_OK(get_node(2).get_attributes("/shared/file"));
-  ASSERT_OK(GetParam() % 2 == 0 ? get_node(0).change_version(kProtocol12) : get_node(1).upgrade());
+  ASSERT_OK(GetParam() % 2 == 0 ? get_node(0).change_version(kProtocol13) : get_node(1).upgrade());
   EXPECT_TRUE(has_content(get_node(3).read_file("/shared/file"), data_));
   ASSERT_OK(get_node(2).unlink_file("/shared/file"));
 }
 
 TEST(DataPushCodecTest, EncodesTheDocumentedBytesAndRejectsPartialBlocks) {
-  const OpenFileMessage message{kProtocol12, 0, DataPush{{5, 6}, 9, 2, true, Bytes(kBlockSize)}};
+  const OpenFileMessage message{kProtocol13, 0, DataPush{{5, 6}, 9, 2, true, Bytes(kBlockSize)}};
   Bytes bytes = encode_open_file_message(message);
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(ByteSpan(bytes).first(bytes.size() - kBlockSize), "")),
-            "01000200040000000000000000"
+            "01000300040000000000000000"
             "050000000000000006000000"
             "0900000000000000020000000000000001");
   EXPECT_EQ(require_value(decode_open_file_message(bytes)), message);

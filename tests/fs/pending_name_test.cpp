@@ -299,14 +299,13 @@ TEST_P(PendingNameTest, LookupIgnoresTheValueOfARemovedName) {
 }
 
 TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
-  use_format_1();
   const std::vector<std::function<Result<>()>> events = {
       [this] { return get_node(1).upgrade(); },
       [this]() -> Result<> {
         TRY(get_node(1).stop());
         return get_node(1).start();
       },
-      [this] { return get_node(0).change_version(kProtocol12); }};
+      [this] { return get_node(0).change_version(kProtocol13); }};
   for (const auto& run_event : events) {
     use_scratch_file(1);
     cluster_->advance_clock(1s);
@@ -323,7 +322,8 @@ TEST_P(PendingNameTest, RollbackUpgradeAndUnmountInsertTheName) {
     const Metadata header = require_value(
         decode_metadata(cluster_->get_disk().read_image(offset, superblock.sector_size),
                         superblock.volume_id, offset));
-    EXPECT_EQ(header.payload.size(), 32) << "pending names remain in slot " << slot;
+    EXPECT_EQ(require_value(decode_slot_header(header, superblock)).pending_name_incarnation, 0)
+        << "pending names remain in slot " << slot;
   }
 }
 

@@ -128,20 +128,20 @@ TEST_P(PermissionExchangeTest, ChangeSurvivesTheLossOfAHolderOrOfTheMaster) {
 }
 
 TEST_P(PermissionExchangeTest, ChangesContinueThroughAnUpgradeARollbackAndAFinalize) {
-  create_shared_inode({.format = 1});
+  create_shared_inode({});
   PendingCall changes(get_node(0), change_owner_repeatedly(0, 300));
   ASSERT_OK(get_node(1).upgrade());
-  ASSERT_OK(get_node(3).change_version(kProtocol12));
+  ASSERT_OK(get_node(3).change_version(kProtocol13));
   ASSERT_OK(changes.wait_for_result());
   change_attributes({.user_id = 7000});
-  EXPECT_TRUE(list_nodes_with_owner(7000).empty());
-  ASSERT_OK(get_node(3).change_version(kProtocol13));
+  EXPECT_EQ(list_nodes_with_owner(7000), std::vector<size_t>({1, 2}));
+  ASSERT_OK(get_node(3).change_version(kProtocol14));
   cluster_->advance_clock(1s);
   change_attributes({.user_id = 8000});
   EXPECT_EQ(list_nodes_with_owner(8000), std::vector<size_t>({1, 2}));
 }
 
-TEST(PermissionCodecTest, EncodesTheDocumentedBytesOnlyUnderProtocol13) {
+TEST(PermissionCodecTest, EncodesTheDocumentedBytes) {
   const std::vector<std::pair<OpenFileMessageBody, std::string>> samples{
       {PermissionUpdate{{{5, 6}, 0100644, 1, 2, 3, 4, 300, 4096, {10, 11}, {12, 13}, {14, 15}}, 9},
        "01000300050700000000000000"
@@ -160,8 +160,6 @@ TEST(PermissionCodecTest, EncodesTheDocumentedBytesOnlyUnderProtocol13) {
     EXPECT_EQ(fmt::format("{:02x}", fmt::join(bytes, "")), expected_text);
     EXPECT_EQ(require_value(decode_open_file_message(bytes)).body, body);
     bytes.pop_back();
-    EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
-    bytes = encode_open_file_message({kProtocol12, 7, body});
     EXPECT_EQ(get_error_code(decode_open_file_message(bytes)), EPROTO);
   }
 }

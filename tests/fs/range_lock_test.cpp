@@ -202,15 +202,15 @@ TEST_P(RangeLockTest, ExecutionUnderARangeFindsAWriterThatPrecededTheExecuteBit)
 }
 
 TEST_P(RangeLockTest, ImpliedLocksStayCoherentAcrossVersionChanges) {
-  create_files({.initial_protocol = kProtocol12});
+  create_files({.initial_protocol = kProtocol13});
   expect_content(2, "first");
   write_files(0, "older");
-  ASSERT_OK(get_node(0).change_version(kProtocol13));
+  ASSERT_OK(get_node(0).change_version(kProtocol14));
   expect_content(1, "older");
   const InodeId id = require_value(get_node(1).open_file(get_path(100)));
   EXPECT_GT(probes_.get_count("dlm.lock_implied"), kFileCount);
 
-  ASSERT_OK(get_node(0).change_version(kProtocol12));
+  ASSERT_OK(get_node(0).change_version(kProtocol13));
   write_files(2, "second");
   expect_content(1, "second");
   get_node(1).close_file(id);

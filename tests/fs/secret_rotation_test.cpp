@@ -117,11 +117,7 @@ TEST_P(SecretRotationTest, WaitsForTheEvictionOfAPausedMember) {
   expect_rotated_secret();
 }
 
-using RotationRollbackTest = SecretRotationTest;
-
-INSTANTIATE_TEST_SUITE_P(Formats, RotationRollbackTest, testing::Values(1));
-
-TEST_P(RotationRollbackTest, ExcludeEachOther) {
+TEST_P(SecretRotationTest, ContinuesAfterARollback) {
   {
     const PendingCall call(get_node(1), rotate_secret(get_node(1)));
     while (!read_stored_superblock().rotation.other_secret) {
@@ -130,10 +126,9 @@ TEST_P(RotationRollbackTest, ExcludeEachOther) {
   }
   get_node(1).kill();
   ASSERT_OK(cluster_.wait_until_stable());
-  EXPECT_FALSE(get_node(0).change_version(kProtocol12));
+  ASSERT_OK(get_node(0).change_version(kProtocol13));
   ASSERT_OK(run_rotation(0));
-  ASSERT_OK(get_node(0).change_version(kProtocol12));
-  EXPECT_EQ(get_error_code(run_rotation(0)), EPERM);
+  EXPECT_FALSE(read_stored_superblock().rotation.other_secret);
 }
 
 }  // namespace

@@ -357,11 +357,10 @@ TEST_P(WriteForwardingFaultTest, AppendsApplyOnceIfTheServerAndASenderAreUpgrade
 }
 
 TEST_P(WriteForwardingFaultTest, AppendsApplyOnceAcrossARollbackAndAReturnOfTheServer) {
-  use_format_1();
   open_shared_file();
   start_appends(200);
-  ASSERT_OK(get_node(0).change_version(kProtocol12));
-  get_node(server_).get_options().supported_versions = {kProtocol12};
+  ASSERT_OK(get_node(0).change_version(kProtocol13));
+  get_node(server_).get_options().supported_versions = {kProtocol13};
   ASSERT_TRUE(cluster_->wait_until([&] { return get_node(server_).upgrade().has_value(); }, 10s));
   finish_appends();
   expect_each_record_once();

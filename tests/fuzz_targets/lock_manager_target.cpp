@@ -50,7 +50,7 @@ std::vector<std::shared_ptr<const View>> make_views() {
   view.recoveries.clear();
   std::erase_if(view.backups, [](const BackupAssignment& entry) { return entry.owner == 2; });
   commit_view();
-  view.active_version = kProtocol12;
+  view.active_version = kProtocol13;
   commit_view();
   return views;
 }

@@ -21,7 +21,7 @@ Task<Result<Bytes>> echo_call(Bytes request) { co_return request; }
 class PeerConnectionRun {
  public:
   PeerConnectionRun() {
-    messenger_->set_identity(kNode.id, kProtocol12);
+    messenger_->set_identity(kNode.id, kProtocol13);
     messenger_->set_members({kNode, kPeer});
     messenger_->set_handler(Channel::kLock, [this](NodeId sender, ByteSpan message) -> Result<> {
       ++delivery_count_;

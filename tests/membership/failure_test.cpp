@@ -179,7 +179,7 @@ TEST(FailureTest, PartitionKeepsLargerSideOrCoordinatorSide) {
 }
 
 TEST(FailureTest, PartitionOfLargeClusterKeepsMajorityWithEveryMaster) {
-  TestCluster cluster({.node_count = 140, .slot_count = 140, .timeouts = {500ms, 1s, 2s, 5s}});
+  TestCluster cluster({.node_count = 140, .slot_count = 140, .timeouts = {250ms, 1s, 2s, 5s}});
   ASSERT_OK(cluster.join_all());
   // Removing the 64 masters and the coordinator would also cover every failed link that is in use.
   partition_cluster(cluster, 72);
@@ -189,7 +189,7 @@ TEST(FailureTest, PartitionOfLargeClusterKeepsMajorityWithEveryMaster) {
 }
 
 TEST(FailureTest, PartitionOfLargeClusterRemovesCoordinatorAndMastersInOneRound) {
-  TestCluster cluster({.node_count = 150, .slot_count = 150, .timeouts = {500ms, 1s, 2s, 5s}});
+  TestCluster cluster({.node_count = 150, .slot_count = 150, .timeouts = {250ms, 1s, 2s, 5s}});
   ASSERT_OK(cluster.join_all());
   // Nodes 65 to 69 use no link that fails.
   partition_cluster(cluster, 70);

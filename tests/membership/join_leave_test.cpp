@@ -110,12 +110,12 @@ TEST(JoinTest, CoordinatorValidatesRequests) {
   };
   Member candidate{.reservation_key = 77,
                    .host = "tool",
-                   .software_version = "1.2.0",
+                   .software_version = "1.3.0",
                    .supported_versions = {{1, 0}}};
   EXPECT_EQ(get_error_code(request_join(candidate)), kErrorFenced);
   ASSERT_OK(cluster.run_tool(cluster.get_tool_disk().register_key(77)));
-  EXPECT_THAT(request_join(candidate).error().message, HasSubstr("every node to 1.2.1 first"));
-  candidate.software_version = "1.2.1";
+  EXPECT_THAT(request_join(candidate).error().message, HasSubstr("every node to 1.3.1 first"));
+  candidate.software_version = "1.3.1";
   candidate.supported_versions = {{2, 0}};
   EXPECT_EQ(get_error_code(request_join(candidate)), EPROTONOSUPPORT);
   EXPECT_EQ(get_error_code(call_coordinator(cluster, Bytes(3))), EBADMSG);

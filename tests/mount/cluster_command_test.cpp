@@ -33,7 +33,7 @@ TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
   ASSERT_TRUE(start_cluster(2));
   ASSERT_TRUE(wait_for_members(0, 2));
   const nlohmann::json status = get_status(0);
-  EXPECT_EQ(status.at("protocol_version"), "1.3");
+  EXPECT_EQ(status.at("protocol_version"), "1.4");
   EXPECT_EQ(status.at("orphan_count"), 0);
   EXPECT_TRUE(status.at("lock_resource_count").is_number());
   EXPECT_TRUE(status.at("lock_messages_sent").is_number());
@@ -43,10 +43,10 @@ TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
     EXPECT_TRUE(member.at("node_id").is_number());
     EXPECT_TRUE(member.at("incarnation").is_number());
     EXPECT_EQ(member.at("software_version"), ROLLFS_VERSION);
-    EXPECT_THAT(member.at("supported_protocol_versions"), testing::Contains("1.2"));
+    EXPECT_THAT(member.at("supported_protocol_versions"), testing::Contains("1.3"));
   }
   EXPECT_THAT(run_rollfs("status " + get_path(0).string()).output,
-              testing::ContainsRegex("protocol_version: +1.3"));
+              testing::ContainsRegex("protocol_version: +1.4"));
 
   const nlohmann::json counters = request_status_without_view(get_path(0)).value();
   EXPECT_EQ(counters.at("orphan_count"), 0);

@@ -119,11 +119,14 @@ TEST_F(ClusterUpgradeTest, RefusesABinaryThatAnotherUserCanChange) {
   EXPECT_EQ(upgrade_all_nodes(), kNodeCount);
 }
 
-TEST_F(ClusterUpgradeTest, NamesAMemberOfThePreviousRelease) {
-  ASSERT_NO_FATAL_FAILURE(start_nodes("-o max_protocol=1.2"));
-  ASSERT_NO_FATAL_FAILURE(restart_node(1, ROLLFS_PREVIOUS_EXECUTABLE));
+TEST_F(ClusterUpgradeTest, UpgradesAMemberOfThePreviousRelease) {
+  ASSERT_NO_FATAL_FAILURE(start_nodes("-o max_protocol=1.3"));
+  std::filesystem::copy_file(ROLLFS_PREVIOUS_EXECUTABLE, get_binary_path("previous"));
+  install_binary("previous");
+  ASSERT_NO_FATAL_FAILURE(restart_node(1, get_binary_path("rollfs")));
+  ASSERT_EQ(get_status(1).at("software_version"), ROLLFS_PREVIOUS_VERSION);
   install_binary("new");
-  expect_refusal(get_status(1).at("name").get<std::string>() + ".*older than 1.3.0");
+  EXPECT_EQ(upgrade_all_nodes(), kNodeCount);
 }
 
 }  // namespace

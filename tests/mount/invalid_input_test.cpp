@@ -128,7 +128,7 @@ TEST_F(InvalidInputTest, RefusesInvalidOptions) {
 
 TEST_F(InvalidInputTest, RefusesIncompatibleProtocolVersion) {
   expect_mount_refusal("-o max_protocol=0.9",
-                       "cluster uses protocol version 1.3, the joining node supports none");
+                       "cluster uses protocol version 1.4, the joining node supports none");
   expect_mount_refusal("-o max_protocol=0.9", "with max_protocol=0.9");
   expect_intact_volume();
 }

@@ -4,19 +4,12 @@
 #include <list>
 #include <regex>
 
-#include "fs/volume.h"
 #include "mount/cluster_fixture.h"
-#include "mount/wire_summary.h"
 #include "mount/write_load.h"
-#include "rpc/protocol_version.h"
 #include "support/shared_mapping.h"
 
 namespace rollfs {
 namespace {
-
-using testing::ElementsAre;
-using testing::IsSubsetOf;
-using testing::UnorderedElementsAre;
 
 constexpr size_t kNodeCount = 3;
 
@@ -144,11 +137,11 @@ void MixedVersionTest::check_live_upgrade_and_return(
 
 TEST_F(MixedVersionTest, UpgradesAndReturnsWithoutUnmounting) {
   check_live_upgrade_and_return([&](const auto& check_applications) {
-    change_version("finalize", "1.3");
+    change_version("finalize", "1.4");
     EXPECT_TRUE(
-        has_failed_with(run_live_upgrade(1, old_), R"(version 1\.3.* supports 1\.1, 1\.2)"));
+        has_failed_with(run_live_upgrade(1, old_), R"(version 1\.4.* supports 1\.2, 1\.3)"));
     check_applications();
-    change_version("rollback", "1.2");
+    change_version("rollback", "1.3");
   });
 }
 
@@ -167,50 +160,28 @@ TEST_F(MixedVersionTest, UpgradesAndReturnsByRemounting) {
     }
   };
   remount_all(new_);
-  change_version("finalize", "1.3");
+  change_version("finalize", "1.4");
   exchange_files(2);
-  change_version("rollback", "1.2");
+  change_version("rollback", "1.3");
   remount_all(old_);
 }
 
-TEST_F(MixedVersionTest, RejoinsAmongOldNodesWithTheOldFormats) {
-  const Path records = get_directory() / "wire";
-  const Release recorded{new_.version, get_directory() / "recorded.sh"};
-  create_directory(records);
-  write_file(recorded.executable,
-             fmt::format("#!/bin/sh\nROLLFS_WIRE_DIRECTORY='{}' LD_PRELOAD='{}' exec '{}' \"$@\"\n",
-                         records.string(), ROLLFS_WIRE_RECORDER, new_.executable));
-  ASSERT_SYSCALL(::chmod(recorded.executable.c_str(), 0755));
-  remount_node(2, recorded);
-
+TEST_F(MixedVersionTest, RejoinsAmongOldNodes) {
+  remount_node(2, new_);
   ASSERT_TRUE(apply_node_action(2, "isolate"));
   ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
   ASSERT_TRUE(apply_node_action(2, "reconnect"));
   ASSERT_TRUE(wait_until([&] { return get_status(2).at("rejoin_count") == 1; }, kRecoveryTimeout));
   exchange_files(20);
   share_directory("before");
-  const WireSummary among_old_nodes = summarize_wire_records(records);
-  EXPECT_GT(among_old_nodes.inode_release_count, 0);
-  EXPECT_THAT(among_old_nodes.versions, ElementsAre(kProtocol12));
-  EXPECT_THAT(among_old_nodes.channels, IsSubsetOf({0, 1, 2, 3, 4, 5, 6}));
-  EXPECT_THAT(among_old_nodes.lock_types_with_values,
-              UnorderedElementsAre(static_cast<uint8_t>(LockType::kBucket),
-                                   static_cast<uint8_t>(LockType::kInode),
-                                   static_cast<uint8_t>(LockType::kDirectoryTimes)));
-  EXPECT_THAT(among_old_nodes.bucket_value_layouts, ElementsAre(1, 2));
 
-  // The lock value of a bucket has its names, which only new nodes encrypt.
-  EXPECT_NE(among_old_nodes.peer_bytes.find("before.exr"), std::string::npos);
   upgrade_node(0, new_);
   upgrade_node(1, new_);
-  change_version("finalize", "1.3");
+  change_version("finalize", "1.4");
   exchange_files(20);
   share_directory("after");
-  const WireSummary among_new_nodes = summarize_wire_records(records);
-  EXPECT_GT(among_new_nodes.peer_bytes.size(), among_old_nodes.peer_bytes.size());
-  EXPECT_EQ(among_new_nodes.peer_bytes.find("after.exr"), std::string::npos);
 
-  // A node that joins after the finalize accepts only frames of protocol 1.3.
+  // A node that joins after the finalize accepts only frames of protocol 1.4.
   remount_node(0, new_);
   exchange_files(2);
   EXPECT_EQ(get_status(0).at("rejoin_count"), 0);
@@ -225,20 +196,24 @@ TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
   EXPECT_TRUE(has_failed_with(run_upgrade_command("finalize", 0), name));
   ASSERT_TRUE(
       has_succeeded(run_rollfs(fmt::format("node forget '{}' '{}'", get_path(0).string(), name))));
-  change_version("finalize", "1.3");
+  change_version("finalize", "1.4");
 
   const nlohmann::json before = get_status(0);
   EXPECT_TRUE(has_failed_with(
       run_cluster_command("node", fmt::format("2 start --binary '{}'", old_.executable)),
-      R"(uses protocol version 1\.3, the joining node supports 1\.1, 1\.2)"));
+      R"(uses protocol version 1\.4, the joining node supports 1\.2, 1\.3)"));
   const nlohmann::json after = get_status(0);
   EXPECT_EQ(after.at("view_epoch"), before.at("view_epoch"));
   EXPECT_EQ(after.at("members"), before.at("members"));
 }
 
 TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
-  const std::string refusal = R"(uses protocol version 1\.1.* supports 1\.2, 1\.3; .*finalize)";
-  change_version("rollback", "1.1");
+  const std::string refusal = R"(uses protocol version 1\.2.* supports 1\.3, 1\.4; .*finalize)";
+  stop_and_check_cluster();
+  remove_all(get_directory() / "image");
+  ASSERT_TRUE(start_cluster(kNodeCount,
+                            fmt::format("--size 64G --format 1 --binary '{}'", old_.executable)));
+  change_version("rollback", "1.2");
   ASSERT_TRUE(apply_node_action(2, "stop"));
   ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
   const nlohmann::json before = get_status(0);
@@ -246,16 +221,13 @@ TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
   EXPECT_TRUE(has_failed_with(
       run_cluster_command("node", fmt::format("2 start --binary '{}'", new_.executable)), refusal));
   EXPECT_EQ(get_status(0).at("view_epoch"), before.at("view_epoch"));
-
-  change_version("finalize", "1.2");
-  upgrade_node(1, new_);
-  ASSERT_TRUE(start_node(2, new_));
-  exchange_files(2);
+  write_file(get_path(1, "file"), "data");
+  EXPECT_EQ(read_file(get_path(0, "file")), "data");
 }
 
-TEST_F(MixedVersionTest, RefusesRelease120ButServesBesideOneThatWasAdmitted) {
-  const Release oldest{"1.2.0", Path(old_.executable).replace_filename("rollfs-1.2.0")};
-  const std::string refusal = R"(runs rollfs 1\.2\.0.* every node to 1\.2\.1 first)";
+TEST_F(MixedVersionTest, RefusesRelease130ButServesBesideOneThatWasAdmitted) {
+  const Release oldest{"1.3.0", Path(old_.executable).replace_filename("rollfs-1.3.0")};
+  const std::string refusal = R"(runs rollfs 1\.3\.0.* every node to 1\.3\.1 first)";
   const auto run_start = [&](size_t index, const Release& release) {
     return run_cluster_command("node",
                                fmt::format("{} start --binary '{}'", index, release.executable));

@@ -66,8 +66,7 @@ class ReleasedVolumeTest : public ClusterFixture {
     EXPECT_EQ(read_file(get_path(0, "last")), "only in the log");
   }
 
-  void check_release(const std::string& version, const std::string& protocol_version = "1.2",
-                     int disk_format = 1) {
+  void check_release(const std::string& version, int disk_format = 1) {
     ASSERT_TRUE(start_cluster(1, "--size 64M"));
     stop_and_check_cluster();
     remove_all(get_directory() / "image");
@@ -76,7 +75,7 @@ class ReleasedVolumeTest : public ClusterFixture {
     ASSERT_TRUE(start_cluster(1, disk_format == 1 ? "" : "-o adopt_device"));
     EXPECT_THAT(read_file(get_directory() / "logs/node-0.log"),
                 testing::ContainsRegex("replayed the log of slot [0-9]+: [1-9]"));
-    EXPECT_EQ(get_status(0).at("protocol_version"), protocol_version);
+    EXPECT_EQ(get_status(0).at("protocol_version"), "1.3");
     EXPECT_EQ(get_status(0).at("disk_format"), disk_format);
     check_content();
     write_file(get_path(0, "new"), generate_data(1, kMiB));
@@ -84,7 +83,7 @@ class ReleasedVolumeTest : public ClusterFixture {
   }
 };
 
-// The volumes before 1.2.0 are at a retired protocol, from which the mount migrates them.
+// The volumes before 1.3.0 are at a retired protocol, from which the mount migrates them.
 TEST_F(ReleasedVolumeTest, OpensRelease010) { check_release("0.1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease100) { check_release("1.0.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease101) { check_release("1.0.1"); }
@@ -92,7 +91,8 @@ TEST_F(ReleasedVolumeTest, OpensRelease110) { check_release("1.1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease111) { check_release("1.1.1"); }
 TEST_F(ReleasedVolumeTest, OpensRelease120) { check_release("1.2.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease121) { check_release("1.2.1"); }
-TEST_F(ReleasedVolumeTest, OpensRelease130) { check_release("1.3.0", "1.3", 2); }
+TEST_F(ReleasedVolumeTest, OpensRelease130) { check_release("1.3.0", 2); }
+TEST_F(ReleasedVolumeTest, OpensRelease131) { check_release("1.3.1", 2); }
 
 // Run it once per release, with the path of the binary in ROLLFS_RELEASE_EXECUTABLE.
 TEST_F(ReleasedVolumeTest, DISABLED_WritesTheVolumeOfARelease) {

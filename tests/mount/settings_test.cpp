@@ -62,7 +62,7 @@ TEST_F(SettingsTest, SmallerCacheKeepsTheDataOfAScratchFile) {
 }
 
 TEST_F(SettingsTest, KeepsOptionsThroughACrashAndUpgrades) {
-  ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.2,soft"));
+  ASSERT_TRUE(start_cluster(1, "--size 64G -o max_protocol=1.3,soft"));
   EXPECT_FALSE(defers_commits(0, "file"));
   ASSERT_TRUE(has_succeeded(run_on_mount(0, "tune -o writeback,hard -o cache_size=16M")));
   const auto expect_new_options = [&] {
@@ -142,7 +142,7 @@ TEST_F(SettingsTest, WritebackDirectoryIsAcceptedAndDefersNothing) {
 }
 
 TEST_F(SettingsTest, EnablesAclsOnceEveryMountEnforcesThem) {
-  ASSERT_TRUE(start_cluster(2, "--size 64G --format 1"));
+  ASSERT_TRUE(start_cluster(2, "--size 64G"));
   write_file(get_path(0, "file"), "data");
   ASSERT_SYSCALL(::chown(get_path(0, "file").c_str(), 0, kGroup));
   const std::string acl = make_user_acl(0640, kUser + 1, ACL_READ);

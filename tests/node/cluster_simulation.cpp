@@ -103,7 +103,7 @@ Configuration choose_configuration(uint64_t seed) {
     cluster.mount.filesystem.hint_inversion_percent = 1 + random.generate_below(50);
   }
   if (seed % 8 == 6 && !configuration.has_upgrades) {
-    cluster.initial_protocol = kProtocol12;  // Implies disk format 1.
+    cluster.initial_protocol = kSupportedVersions.front();
   }
   // The special variants take turns, so that the default seeds have each.
   if (seed % 32 == 1) {
@@ -610,7 +610,6 @@ Result<uint64_t> run_cluster_simulation(uint64_t seed) {
 Result<uint64_t> run_gray_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_gray_faults = true;
-  configuration.cluster.initial_protocol.reset();
   configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();
 }
@@ -622,7 +621,6 @@ Result<uint64_t> run_medium_fault_simulation(uint64_t seed) {
   configuration.orphan_batch_size = 0;
   configuration.clients_per_node = 1;
   SimulatedClusterOptions& cluster = configuration.cluster;
-  cluster.initial_protocol.reset();
   cluster.format = configuration.is_converted ? 1 : 2;
   cluster.disk.size = configuration.is_nearly_full ? 64 * kMiB : kGiB;  // Both have 8 slots.
   cluster.node_count = 5 + (seed / 2 % 3);
@@ -640,7 +638,6 @@ Result<uint64_t> run_stalling_simulation(uint64_t seed) {
 Result<uint64_t> run_quota_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_quotas = true;
-  configuration.cluster.initial_protocol.reset();
   configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();
 }
@@ -649,7 +646,6 @@ Result<uint64_t> run_snapshot_simulation(uint64_t seed, Duration time_error) {
   Configuration configuration = choose_configuration(seed);
   configuration.has_snapshots = true;
   configuration.snapshot_time_error = time_error;
-  configuration.cluster.initial_protocol.reset();
   configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();
 }

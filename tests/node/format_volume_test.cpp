@@ -35,20 +35,11 @@ class FormatVolumeTest : public testing::Test {
 
 TEST_F(FormatVolumeTest, RefusesFormattedDisk) { expect_refusal_without_change({}, EEXIST); }
 
-TEST_F(FormatVolumeTest, CreatesNewestFormatThatProtocolAllows) {
+TEST_F(FormatVolumeTest, CreatesFormat2AndRefusesARetiredProtocol) {
   EXPECT_EQ(cluster_.get_superblock().get_format(), 2);
   EXPECT_EQ(format_disk({.is_forced = true, .format = 1}).value().get_format(), 1);
-  EXPECT_EQ(format_disk({.is_forced = true, .max_protocol = kProtocol12}).value().get_format(), 1);
-  expect_refusal_without_change({.is_forced = true, .max_protocol = kProtocol12, .format = 2},
+  expect_refusal_without_change({.is_forced = true, .max_protocol = kRetiredVersions.back()},
                                 EINVAL);
-}
-
-TEST_F(FormatVolumeTest, Format2ForbidsRollback) {
-  ASSERT_OK(node_.start());
-  const Result<> result = node_.change_version(kProtocol12);
-  ASSERT_EQ(get_error_code(result), EPERM);
-  EXPECT_THAT(result.error().to_string(), testing::HasSubstr("disk format 2"));
-  EXPECT_OK(node_.write_file("/file", "data"));
 }
 
 TEST_F(FormatVolumeTest, RefusesDiskWithDamagedSuperblockUnlessForced) {

@@ -291,23 +291,5 @@ TEST(GrayFailureTest, RandomFaultStallsAndEvictsNoHealthyNode) {
   }
 }
 
-TEST(GrayFailureTest, RollbackDropsWhatProtocol12CannotEncode) {
-  LoadedCluster cluster({.node_count = 5, .format = 1});
-  cluster.start_fault(3, {kPeriodicPause, 2s, 5ms});
-  cluster->advance_clock(kMaxStall);
-  cluster.end_faults();
-  cluster.start_fault(kMember, {kSlowDisk, 100ms});
-  cluster->advance_clock(kMaxStall);
-  ASSERT_EQ(cluster.describe_evictions(), "3 mostly_stopped");
-  ASSERT_EQ(cluster.get_member(kMember).lag_cause, LagCause::kSlowDisk);
-  ASSERT_OK(cluster->get_node(kObserver).change_version(kProtocol12));
-  EXPECT_FALSE(cluster->wait_until(
-      [&] {
-        return !cluster.get_view().evictions.empty() ||
-               cluster.get_member(kMember).lag_cause != LagCause::kNone;
-      },
-      10s));
-}
-
 }  // namespace
 }  // namespace rollfs

@@ -819,13 +819,11 @@ TEST_P(QuarantineColdStartTest, MoveWaitsForTheWritesOfOtherReplays) {
   expect_intact_volume();
 }
 
-TEST(QuarantineFormatTest, Format1WithholdsBlocksUntilARollback) {
+TEST(QuarantineFormatTest, Format1WithholdsBlocks) {
   LateWriteCluster old({.format = 1});
   old.lose_data_write(old.file);
   old.write_filler_files({kCoordinator, kUnaffectedNode});
   EXPECT_TRUE(old.get_quarantine().redirections.empty());
-  ASSERT_OK(old.get_node(kUnaffectedNode).change_version(kProtocol12));
-  EXPECT_EQ(old.get_quarantine(), Quarantine{});
   old.expect_file_content("0");
 }
 

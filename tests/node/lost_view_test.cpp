@@ -20,10 +20,10 @@ void crash_with_damaged_view(SimulatedCluster& cluster, uint64_t offset_in_recor
 }
 
 TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
-  for (const auto& [protocol, offset] : {std::pair(kProtocol13, uint64_t{0}),
-                                         {kProtocol13, kBodyOffset},
-                                         {kProtocol12, 0},
-                                         {kProtocol12, kBodyOffset}}) {
+  for (const auto& [protocol, offset] : {std::pair(kProtocol14, uint64_t{0}),
+                                         {kProtocol14, kBodyOffset},
+                                         {kProtocol13, 0},
+                                         {kProtocol13, kBodyOffset}}) {
     SimulatedCluster cluster({.node_count = 2, .initial_protocol = protocol});
     ASSERT_OK(cluster.start_all_nodes());
     ASSERT_OK(cluster.get_node(1).write_file("/file", "data"));
@@ -40,9 +40,9 @@ TEST(LostViewTest, ReplaysTheLogOfTheNodeThatItAdmittedAndSkipsItsEpoch) {
 
 TEST(LostViewTest, KeepsItsProtocolVersion) {
   for (const auto& [initial_version, version] :
-       {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
+       {std::pair(kProtocol13, kProtocol14), {kProtocol14, kProtocol13}}) {
     for (const uint64_t offset : {uint64_t{0}, kBodyOffset}) {
-      SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version, .format = 1});
+      SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version});
       ASSERT_OK(cluster.start_all_nodes());
       SimulatedNode& node = cluster.get_node(0);
       ASSERT_OK(node.change_version(version));
@@ -54,15 +54,15 @@ TEST(LostViewTest, KeepsItsProtocolVersion) {
 }
 
 TEST(LostViewTest, IgnoresAnUnknownVersionInAHeartbeat) {
-  EXPECT_EQ(find_later_version({{.view_epoch = 2, .active_version = kProtocol13}}, 1), kProtocol13);
+  EXPECT_EQ(find_later_version({{.view_epoch = 2, .active_version = kProtocol14}}, 1), kProtocol14);
   EXPECT_FALSE(
       find_later_version({{.view_epoch = 2, .active_version = ProtocolVersion{15, 0}}}, 1));
 }
 
 TEST(LostViewTest, RepairOfBothRecordsKeepsTheProtocolVersion) {
   for (const auto& [initial_version, version] :
-       {std::pair(kProtocol12, kProtocol13), {kProtocol13, kProtocol12}}) {
-    SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version, .format = 1});
+       {std::pair(kProtocol13, kProtocol14), {kProtocol14, kProtocol13}}) {
+    SimulatedCluster cluster({.node_count = 2, .initial_protocol = initial_version});
     ASSERT_OK(cluster.start_all_nodes());
     ASSERT_OK(cluster.get_node(1).stop());  // Its heartbeat keeps `initial_version`.
     SimulatedNode& node = cluster.get_node(0);

@@ -15,7 +15,7 @@ class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
     const ProtocolVersion version = kRetiredVersions.at(GetParam() / 2 % kRetiredVersions.size());
-    set_supported_versions({version, kProtocol12});
+    set_supported_versions({version, kProtocol13});
     ASSERT_OK(cluster_.start_all_nodes());
     ASSERT_OK(first_.change_version(version));
     for (size_t index = 0; index < kNodeCount; ++index) {
@@ -53,7 +53,7 @@ class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
       ASSERT_OK(results.at(index).value_or(make_error(ETIMEDOUT)));
       EXPECT_EQ(first_.read_file(fmt::format("/{}", index)), "data");
     }
-    EXPECT_EQ(first_.get_status().view->active_version, kProtocol12);
+    EXPECT_EQ(first_.get_status().view->active_version, kProtocol13);
     EXPECT_OK(first_.change_version(kSupportedVersions.back()));
     EXPECT_OK(cluster_.run_fsck());
   }
@@ -63,7 +63,7 @@ class ProtocolMigrationTest : public testing::TestWithParam<uint64_t> {
   }
 
   SimulatedCluster cluster_{
-      {.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = kProtocol12}};
+      {.node_count = kNodeCount, .seed = GetParam(), .initial_protocol = kProtocol13}};
   SimulatedNode& first_ = cluster_.get_node(0);
 };
 
@@ -102,7 +102,7 @@ TEST_P(ProtocolMigrationTest, RunningClusterRefusesJoinAndLiveUpgrade) {
   const auto expect_refusal = [](const Result<>& result) {
     ASSERT_EQ(get_error_code(result), EPROTONOSUPPORT);
     EXPECT_THAT(result.error().message,
-                testing::ContainsRegex("version 1.[01].*1.2.1.*upgrade finalize"));
+                testing::ContainsRegex("version 1.[012].*1.3.1.*upgrade finalize"));
   };
   node.get_options().supported_versions = {};
   expect_refusal(node.upgrade());

@@ -27,9 +27,6 @@ const LockName kSecondLock = make_lock_name(LockType::kRename, 9002);
 
 class StuckHolderTest : public testing::Test, private LockHooks {
  protected:
-  explicit StuckHolderTest(std::optional<ProtocolVersion> protocol = {})
-      : cluster_({.node_count = 5, .initial_protocol = protocol}) {}
-
   void SetUp() override { ASSERT_OK(cluster_.start_all_nodes()); }
 
   SimulatedNode& get_node(size_t index) { return cluster_.get_node(index); }
@@ -144,55 +141,8 @@ class StuckHolderTest : public testing::Test, private LockHooks {
 
   std::function<Task<>()> start_delay_;
   bool is_granted_ = false;
-  SimulatedCluster cluster_;
+  SimulatedCluster cluster_{{.node_count = 5}};
 };
-
-class OldProtocolStuckHolderTest : public StuckHolderTest {
- protected:
-  OldProtocolStuckHolderTest() : StuckHolderTest(ProtocolVersion{1, 2}) {}
-
-  // Returns the indexes of the nodes whose incarnation has ended since the last call.
-  std::vector<size_t> list_rejoined_nodes() {
-    std::vector<size_t> indexes;
-    for (size_t index = 0; index < ids_.size(); ++index) {
-      const std::optional<NodeId> id = get_node(index).get_status().id;
-      if (std::exchange(ids_.at(index), id) != id) {
-        indexes.push_back(index);
-      }
-    }
-    return indexes;
-  }
-
-  std::array<std::optional<NodeId>, 5> ids_;
-};
-
-TEST_F(OldProtocolStuckHolderTest, OnlyTheRootOfAChainRejoins) {
-  list_rejoined_nodes();
-  hold_lock(kRoot, kSecondLock);
-  start_task(kIntermediate,
-             run_under_lock(kIntermediate, kFirstLock, run_under_lock(kIntermediate, kSecondLock)));
-  request_lock(kFirstLock);
-  EXPECT_TRUE(wait_for_grant(26s));
-  EXPECT_OK(cluster_.wait_until_stable());
-  EXPECT_EQ(list_rejoined_nodes(), std::vector{kRoot});
-}
-
-TEST_F(OldProtocolStuckHolderTest, StuckCoordinatorRejoins) {
-  hold_lock(kCoordinator, kFirstLock);
-  request_lock(kFirstLock);
-  EXPECT_TRUE(wait_for_grant(28s));
-}
-
-TEST_F(OldProtocolStuckHolderTest, GeneralStallEndsOnlyTwoMembershipsPerMinute) {
-  list_rejoined_nodes();
-  for (const size_t index : {kIntermediate, kRoot, kUnaffectedNode, kCoordinator}) {
-    const LockName name = make_lock_name(LockType::kRename, 9100 + index);
-    hold_lock(index, name);
-    request_lock(name);
-  }
-  cluster_.advance_clock(60s);
-  EXPECT_LE(list_rejoined_nodes().size(), 2);
-}
 
 TEST_F(StuckHolderTest, EvictsOnlyTheRootOfAChain) {
   hold_lock(kRoot, kSecondLock);

@@ -11,8 +11,8 @@
 namespace rollfs {
 namespace {
 
-constexpr ProtocolVersion kOld = kProtocol12;
-constexpr ProtocolVersion kNew = kProtocol13;
+constexpr ProtocolVersion kOld = kProtocol13;
+constexpr ProtocolVersion kNew = kProtocol14;
 
 // Runs `task` on the process of `node` after `delay`.
 class DelayedCall {

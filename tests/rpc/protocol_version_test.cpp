@@ -16,7 +16,7 @@ TEST(ProtocolVersionTest, ParsesAndFormats) {
 TEST(ProtocolVersionTest, AcceptsOnlyListedVersionAndNamesBothSides) {
   const std::vector<ProtocolVersion> supported = {{1, 4}, {2, 0}};
   EXPECT_OK(check_version_support({1, 4}, supported));
-  EXPECT_OK(check_version_support({1, 2}, get_supported_versions()));
+  EXPECT_OK(check_version_support({1, 3}, get_supported_versions()));
   const Result<> refusal = check_version_support({1, 3}, supported);
   ASSERT_EQ(get_error_code(refusal), EPROTONOSUPPORT);
   EXPECT_EQ(refusal.error().message,

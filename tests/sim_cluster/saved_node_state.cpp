@@ -27,6 +27,8 @@ Result<Bytes> reencode_node_state(SimulatedNode& node, uint32_t format, Bytes st
   const Superblock superblock = TRY(decode_superblock(encoded_superblock));
   NodeOptions options = node.get_options();
   options.supported_versions = get_supported_versions();
+  // The golden state has this version, on which its encoding does not depend.
+  options.supported_versions.insert(options.supported_versions.begin(), kRetiredVersions.back());
   SimulatedMount mount(node.get_loop(), node.get_process().get_environment().random, {});
   DiskSession disk = TRY(node.run_task(node.get_options().open_disk()));
   const Messenger::CallHandler inspection_handler;

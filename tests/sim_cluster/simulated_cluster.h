@@ -20,7 +20,7 @@ struct SimulatedClusterOptions {
   SimulatedMountOptions frontend;
   bool has_acls = false;
   std::optional<ProtocolVersion> initial_protocol;  // The default is the newest.
-  std::optional<uint32_t> format;  // The default is 2, or 1 if `initial_protocol` is below 1.3.
+  std::optional<uint32_t> format;                   // The default is 2.
 };
 
 class SimulatedCluster {

@@ -8,7 +8,6 @@
 
 #include "base/log.h"
 #include "daemon/upgrade/handover_protocol.h"
-#include "fuse/host/thread_status.h"
 #include "fuse/state/recovery_memory.h"
 #include "node/frontend/reference_claimer.h"
 #include "runtime/reactor.h"
@@ -19,31 +18,6 @@ namespace {
 
 constexpr int kChildStateDescriptor = STDERR_FILENO + 1;
 constexpr Duration kRetryInterval = 500ms;
-// A count instead of a duration, since this process can be stopped together with the daemon.
-constexpr int kMaxStoppedSampleCount = 8;
-
-bool is_stopped_or_dumping_core(pid_t process_id) {
-  const std::string status = read_thread_status(process_id);
-  char state = 0;
-  int is_dumping_core = 0;
-  find_status_field(status, "State") >> state;
-  find_status_field(status, "CoreDumping") >> is_dumping_core;
-  return state == 'T' || state == 't' || is_dumping_core != 0;
-}
-
-// Only open locks protect an orphan from a member that ignores the claim, and no other process can
-// take them while the evicted daemon holds the host lock of the disk.
-void restart_stopped_daemon(const SharedState& state, int& stopped_sample_count) {
-  const pid_t daemon_id = state.daemon.load().process_id;
-  stopped_sample_count = is_stopped_or_dumping_core(daemon_id) ? stopped_sample_count + 1 : 0;
-  if (stopped_sample_count == kMaxStoppedSampleCount) {
-    log_warning(
-        "killing the evicted daemon (pid {}), which is stopped or dumps its core: a member older "
-        "than release 1.3.0 would free its open, unlinked files",
-        daemon_id);
-    ::kill(daemon_id, SIGKILL);
-  }
-}
 
 // A live upgrade changes the active copy.
 Result<RecoveryMemory::Pointer> map_active_copy(const SharedState& state) {
@@ -76,7 +50,6 @@ Task<Result<>> claim_recorded_references(Environment environment, const SharedSt
     }
     return (*memory)->list_references();
   };
-  int stopped_sample_count = 0;
   co_await claim_references(
       environment,
       {.open_disk =
@@ -85,8 +58,7 @@ Task<Result<>> claim_recorded_references(Environment environment, const SharedSt
        .protection = protection,
        .get_lease_expiry = [&state] { return state.lease_expiry.load(); },
        .list_references = list_references,
-       .scratch_memory = map_scratch_memory(kChildStateDescriptor).value_or(MutableByteSpan()),
-       .handle_ignored_claim = [&] { restart_stopped_daemon(state, stopped_sample_count); }});
+       .scratch_memory = map_scratch_memory(kChildStateDescriptor).value_or(MutableByteSpan())});
   co_return {};
 }
 

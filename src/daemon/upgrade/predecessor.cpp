@@ -145,7 +145,6 @@ class Predecessor {
                             "rollfs " + hello.software_version + " is incompatible");
     }
     format_ = *format;
-    successor_release_ = hello.software_version;
     co_return {};
   }
 
@@ -196,7 +195,7 @@ class Predecessor {
       daemon_.get_node().resume();
       daemon_.get_session().resume();
     });
-    CO_TRY(co_await run_step(daemon_.get_session().suspend(successor_release_), drain_timeout,
+    CO_TRY(co_await run_step(daemon_.get_session().suspend(), drain_timeout,
                              "the running requests did not finish"));
     log_step("the requests have finished");
     CO_TRY(co_await run_step(daemon_.get_node().suspend(),
@@ -310,7 +309,6 @@ class Predecessor {
   EventLoop& loop_;
   int client_;
   std::shared_ptr<SuccessorProcess> successor_;  // Null once it has been terminated.
-  std::string successor_release_;
   uint32_t format_ = 0;
   Duration transfer_timeout_ = kTransferTimeout;
   std::shared_ptr<StateWriters> writers_;

@@ -96,8 +96,7 @@ Result<WriteRequest> read_request(const ForwardingHeader& header, ByteReader& re
                        .clears_privileges = (encoded.flags & kClearPrivilegesFlag) != 0,
                        .defers_size = (encoded.flags & kDeferSizeFlag) != 0,
                        .is_query = (encoded.flags & kQueryFlag) != 0};
-  const int known_flags = kAppendFlag | kClearPrivilegesFlag | kDeferSizeFlag |
-                          (has_feature(get_version(header), kWriteQueryFeature) ? kQueryFlag : 0);
+  const int known_flags = kAppendFlag | kClearPrivilegesFlag | kDeferSizeFlag | kQueryFlag;
   for (uint32_t count = encoded.acknowledged_count; count > 0 && !reader.has_failed(); --count) {
     request.acknowledged_ids.push_back(reader.read<Le64>());
   }

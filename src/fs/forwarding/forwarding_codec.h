@@ -16,8 +16,6 @@
 namespace rollfs {
 
 inline constexpr size_t kMaxForwardedSize = 512 * kKiB;
-// Without it, that limit is 64 KiB.
-inline constexpr ProtocolFeature kLargeForwardingFeature{kProtocol13};
 inline constexpr size_t kMaxForwardedReadSize = 256 * kKiB;
 
 // Random, so it is unique across nodes, incarnations and live upgrades.

@@ -26,11 +26,6 @@ bool has_exclusive_lock(const Volume& volume, InodeId id) {
       make_lock_name(LockType::kInode, id.number), LockMode::kExclusive));
 }
 
-bool fits_request(const Volume& volume, ByteSpan data) {
-  return data.size() <=
-         (volume.has_feature(kLargeForwardingFeature) ? kMaxForwardedSize : 64 * kKiB);
-}
-
 }  // namespace
 
 WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& transport,
@@ -61,7 +56,7 @@ Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
       (!has_exclusive_lock(volume_, id) || server_.is_serving(id))) {
     return make_error(kErrorNotAtEnd);
   }
-  if (data.empty() || !fits_request(volume_, data) || options.is_store ||
+  if (data.empty() || data.size() > kMaxForwardedSize || options.is_store ||
       options.end_check != EndCheck::kNone) {
     return files_.write(id, offset, data, options);
   }
@@ -147,7 +142,7 @@ Task<Result<WriteOutcome>> WriteForwarder::attempt_request(NodeId server, WriteR
   if (!open_guard) {
     request.receipt_file.reset();
   }
-  if (find_server(request.file) != server || !fits_request(volume_, request.data)) {
+  if (find_server(request.file) != server) {
     co_return WriteOutcome::kStale;
   }
   if (co_await IsCancelled()) {
@@ -206,14 +201,12 @@ Task<Result<bool>> WriteForwarder::was_write_applied(InodeId id,
   if (has_receipt) {
     co_return *has_receipt;
   }
-  if (volume_.has_feature(kWriteQueryFeature)) {
-    count_probe("fs.forwarded_write_queried");
-    const WriteRequest query{
-        .id = write.request_id, .file = id, .deadline = write.server_time, .is_query = true};
-    const std::optional<WriteReply> reply = co_await exchange_messages(write.server, query);
-    if (reply && reply->outcome != WriteOutcome::kRefused) {
-      co_return reply->outcome == WriteOutcome::kApplied;
-    }
+  count_probe("fs.forwarded_write_queried");
+  const WriteRequest query{
+      .id = write.request_id, .file = id, .deadline = write.server_time, .is_query = true};
+  const std::optional<WriteReply> reply = co_await exchange_messages(write.server, query);
+  if (reply && reply->outcome != WriteOutcome::kRefused) {
+    co_return reply->outcome == WriteOutcome::kApplied;
   }
   co_return make_error(EIO, "node {} no longer records the forwarded write {:#x}",
                        write.server.slot, write.request_id);

@@ -120,14 +120,40 @@ EncodedSizeUpdate pack_body(const RelayRequest& request) { return pack_body(requ
 WatcherReply pack_body(WatcherReply reply) { return reply; }
 
 // Returns nothing if `type` or a field is invalid.
+std::optional<std::vector<NodeId>> read_nodes(ByteReader& reader) {
+  const size_t count = reader.read<Le32>();
+  if (count * sizeof(EncodedHolder) != reader.get_remaining().size()) {
+    return std::nullopt;
+  }
+  std::vector<NodeId> nodes;
+  while (nodes.size() < count) {
+    const auto holder = reader.read<EncodedHolder>();
+    nodes.push_back({holder.slot, holder.incarnation});
+  }
+  return nodes;
+}
+
+void append_nodes(Bytes& output, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    append_packed(output, EncodedHolder{node.slot, node.incarnation});
+  }
+}
+
+std::optional<SizeUpdate> read_size_update(ByteReader& reader) {
+  const auto update = reader.read<EncodedSizeUpdate>();
+  if (update.cause > 2 || update.size > kMaxFileSize) {
+    return std::nullopt;
+  }
+  return SizeUpdate{{update.inode_number, update.generation},
+                    {update.size, update.version},
+                    update.cause == 1,
+                    update.cause == 2};
+}
+
 std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReader& reader) {
   if (type == OpenFileMessageType::kSizeUpdate) {
-    const auto update = reader.read<EncodedSizeUpdate>();
-    if (update.cause <= 2 && update.size <= kMaxFileSize) {
-      return SizeUpdate{{update.inode_number, update.generation},
-                        {update.size, update.version},
-                        update.cause == 1,
-                        update.cause == 2};
+    if (const std::optional<SizeUpdate> update = read_size_update(reader)) {
+      return *update;
     }
   } else if (type == OpenFileMessageType::kUseQuery) {
     if (const auto query = reader.read<EncodedUseQuery>(); query.use <= ExclusiveUse::kExecute) {
@@ -148,32 +174,7 @@ std::optional<OpenFileMessageBody> read_body(OpenFileMessageType type, ByteReade
                       push.requests_lock != 0,
                       Bytes(data.begin(), data.end())};
     }
-  }
-  return std::nullopt;
-}
-
-std::optional<std::vector<NodeId>> read_nodes(ByteReader& reader) {
-  const size_t count = reader.read<Le32>();
-  if (count * sizeof(EncodedHolder) != reader.get_remaining().size()) {
-    return std::nullopt;
-  }
-  std::vector<NodeId> nodes;
-  while (nodes.size() < count) {
-    const auto holder = reader.read<EncodedHolder>();
-    nodes.push_back({holder.slot, holder.incarnation});
-  }
-  return nodes;
-}
-
-void append_nodes(Bytes& output, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
-    append_packed(output, EncodedHolder{node.slot, node.incarnation});
-  }
-}
-
-// As read_body(), for the types of protocol 1.3.
-std::optional<OpenFileMessageBody> read_newer_body(OpenFileMessageType type, ByteReader& reader) {
-  if (type == OpenFileMessageType::kPermissionUpdate) {
+  } else if (type == OpenFileMessageType::kPermissionUpdate) {
     if (const auto update = reader.read<EncodedPermissionUpdate>(); update.size <= kMaxFileSize) {
       return PermissionUpdate{{{update.file.number, update.file.generation},
                                update.mode,
@@ -196,10 +197,9 @@ std::optional<OpenFileMessageBody> read_newer_body(OpenFileMessageType type, Byt
       return HolderList{std::move(*nodes)};
     }
   } else if (type == OpenFileMessageType::kRelayRequest) {
-    const std::optional<OpenFileMessageBody> update =
-        read_body(OpenFileMessageType::kSizeUpdate, reader);
+    const std::optional<SizeUpdate> update = read_size_update(reader);
     if (std::optional<std::vector<NodeId>> nodes = read_nodes(reader); update && nodes) {
-      return RelayRequest{std::get<SizeUpdate>(*update), std::move(*nodes)};
+      return RelayRequest{*update, std::move(*nodes)};
     }
   }
   return std::nullopt;
@@ -229,10 +229,7 @@ Result<OpenFileMessage> decode_open_file_message(ByteSpan input) {
   ByteReader reader(input);
   const auto header = reader.read<OpenFileHeader>();
   const ProtocolVersion version{header.major_version, header.minor_version};
-  std::optional<OpenFileMessageBody> body = header.type >= OpenFileMessageType::kPermissionUpdate &&
-                                                    has_feature(version, kPermissionUpdateFeature)
-                                                ? read_newer_body(header.type, reader)
-                                                : read_body(header.type, reader);
+  std::optional<OpenFileMessageBody> body = read_body(header.type, reader);
   if (!body || !reader.is_complete()) {
     return make_error(EPROTO, "open-file message of type {} and {} bytes is invalid",
                       static_cast<int>(header.type), input.size());

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "base/probe.h"
-#include "base/scope_exit.h"
 #include "dlm/lock_table.h"
 #include "fs/request_waits.h"
 
@@ -18,11 +17,6 @@ Task<Result<>> PermissionExchange::publish_change(LockedInode& inode, Attributes
   if (references_.is_only_holder(attributes.id)) {
     co_return {};
   }
-  ++publication_count_;
-  const ScopeExit finish_publication([this] {
-    --publication_count_;
-    publication_finished_.notify_all();
-  });
   CO_TRY(co_await volume_.log.commit());
   inode.guard.downgrade(LockMode::kProtectedRead);
   // Other nodes can read the change while the call waits, so this kernel must not hide it.
@@ -31,12 +25,6 @@ Task<Result<>> PermissionExchange::publish_change(LockedInode& inode, Attributes
   co_await client_.send_request(PermissionUpdate{attributes, inode->get_version()},
                                 std::move(holders));
   co_return {};
-}
-
-Task<> PermissionExchange::drain_publications() {
-  while (publication_count_ > 0) {
-    co_await publication_finished_.wait();
-  }
 }
 
 // The EX grant of the inode lock has made each node register its implied open lock. The root has no
@@ -76,13 +64,9 @@ NodeId PermissionExchange::find_master(InodeId id) const {
 
 void PermissionExchange::answer_query(NodeId sender, uint64_t request_id,
                                       const HolderQuery& query) {
-  // After a rollback, the query is the repetition of one that has been answered.
-  if (const ProtocolVersion version = volume_.view->active_version;
-      has_feature(version, kPermissionUpdateFeature)) {
-    transport_.send(
-        sender, Channel::kOpenFile,
-        encode_open_file_message({version, request_id, HolderList{list_holders(query.file)}}));
-  }
+  transport_.send(sender, Channel::kOpenFile,
+                  encode_open_file_message({volume_.view->active_version, request_id,
+                                            HolderList{list_holders(query.file)}}));
 }
 
 void PermissionExchange::accept_update(NodeId sender, uint64_t request_id,

@@ -24,11 +24,8 @@ class PermissionExchange {
         answers_(volume.get_loop()) {}
 
   static bool needs_publication(const Permissions& before, const Permissions& after);
-  // Commits the change of `inode`, lowers its EX guard to PR, and sends `attributes`. Requires
-  // kPermissionUpdateFeature.
+  // Commits the change of `inode`, lowers its EX guard to PR, and sends `attributes`.
   Task<Result<>> publish_change(LockedInode& inode, Attributes attributes);
-  // Returns when no publication is running. Precedes the vote for a rollback.
-  Task<> drain_publications();
 
   void answer_query(NodeId sender, uint64_t request_id, const HolderQuery& query);
   void accept_update(NodeId sender, uint64_t request_id, const PermissionUpdate& update);
@@ -46,8 +43,6 @@ class PermissionExchange {
   Transport& transport_;
   ReferenceTable& references_;
   WatcherClient& client_;
-  size_t publication_count_ = 0;
-  WaitQueue publication_finished_;
   std::set<uint64_t> unanswered_request_ids_;
   TaskScope answers_;
 };

@@ -110,12 +110,7 @@ Task<bool> SizeExchange::accept_update(SizeUpdate update) {
   if (const std::shared_ptr<Inode> inode = inodes_.find(id.number); inode && !has_version) {
     record_size(id, get_size(*inode));
   }
-  const bool may_have_new_owner =
-      update.has_shrunk && find_latest_size(id).value_or(0) <= update.size.size;
   co_await volume_.kernel_cache.update_size(id, record_size(id, update.size), update.has_shrunk);
-  if (may_have_new_owner) {
-    co_await volume_.kernel_cache.update_ownership(id);
-  }
   co_return has_version;
 }
 

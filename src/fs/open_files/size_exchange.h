@@ -32,10 +32,6 @@ class SizeExchange {
   // Returns nothing if there is nobody to tell.
   std::optional<SizeChange> record_change(const LockedInode& inode,
                                           std::optional<uint64_t> old_size);
-  // The same for new permissions, which protocol 1.2 sends as a shrink to the current size.
-  std::optional<SizeChange> record_ownership_change(const LockedInode& inode) {
-    return record_change(inode, /*old_size=*/UINT64_MAX);
-  }
   // The change is committed, and the caller holds no guard.
   Task<> publish_change(SizeChange change);
   // Commits the change, releases the guard of `inode` and publishes the change, if there is one.

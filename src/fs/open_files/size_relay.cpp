@@ -18,7 +18,6 @@ void remove_nodes(std::vector<NodeId>& nodes, std::vector<NodeId> removed_nodes)
 Task<> SizeRelay::send_update(SizeUpdate update, WatcherList watchers,
                               std::vector<NodeId> skipped_nodes) {
   while (watchers->size() > kMaxDirectWatcherCount && skipped_nodes.empty() &&
-         volume_.has_feature(kSizeRelayFeature) &&
          find_file_server(*volume_.view, update.file).slot != volume_.slot) {
     if (std::optional<std::vector<NodeId>> closed_nodes = co_await client_.query_master(
             find_file_server(*volume_.view, update.file), RelayRequest{update, *watchers})) {
@@ -41,11 +40,9 @@ Task<> SizeRelay::answer_request(NodeId sender, uint64_t request_id, RelayReques
   co_await client_.send_request(request.update, open_nodes);
   unanswered_request_ids_.erase(request_id);
   remove_nodes(request.nodes, std::move(*open_nodes));
-  if (volume_.has_feature(kSizeRelayFeature)) {  // After a rollback, the sender needs no reply.
-    transport_.send(sender, Channel::kOpenFile,
-                    encode_open_file_message({volume_.view->active_version, request_id,
-                                              HolderList{std::move(request.nodes)}}));
-  }
+  transport_.send(sender, Channel::kOpenFile,
+                  encode_open_file_message({volume_.view->active_version, request_id,
+                                            HolderList{std::move(request.nodes)}}));
 }
 
 }  // namespace rollfs

@@ -7,8 +7,6 @@
 
 namespace rollfs {
 
-inline constexpr ProtocolFeature kSizeRelayFeature{kProtocol13};
-
 // Every node has a connection to each server anyway. If N nodes sent their sizes to each other,
 // they would need N^2.
 class SizeRelay {

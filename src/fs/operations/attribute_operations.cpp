@@ -175,11 +175,8 @@ Task<Result<Attributes>> AttributeOperations::finish_applied_change(InodeId id) 
   }
   CO_TRY(co_await volume_.log.commit());  // The result can include a pending write.
   const Attributes attributes = report_attributes(file);
-  if (volume_.has_feature(kPermissionUpdateFeature)) {
-    file.directory = {};
-    CO_TRY(
-        co_await files_.get_open_files().get_permissions().publish_change(file.inode, attributes));
-  }
+  file.directory = {};
+  CO_TRY(co_await files_.get_open_files().get_permissions().publish_change(file.inode, attributes));
   co_return attributes;
 }
 
@@ -262,16 +259,12 @@ Task<Result<Attributes>> AttributeOperations::set_attributes(InodeId id, Attribu
   const Attributes attributes = report_attributes(file);
   const bool has_new_permissions = PermissionExchange::needs_publication(
       old_permissions, {attributes.mode, attributes.user_id, attributes.group_id});
-  const bool has_permission_updates = volume_.has_feature(kPermissionUpdateFeature);
-  if (has_new_permissions && has_permission_updates) {
+  if (has_new_permissions) {
     file.directory = {};
     CO_TRY(
         co_await files_.get_open_files().get_permissions().publish_change(file.inode, attributes));
   }
-  if (std::optional<SizeChange> change =
-          has_new_permissions && !has_permission_updates && S_ISREG(attributes.mode)
-              ? files_.get_sizes().record_ownership_change(file.inode)
-              : files_.get_sizes().record_change(file.inode, old_size)) {
+  if (std::optional<SizeChange> change = files_.get_sizes().record_change(file.inode, old_size)) {
     change->is_awaited = !change->update.has_shrunk || !files_.is_pinned(id);
     CO_TRY(co_await files_.get_sizes().commit_change(std::move(file.inode), std::move(change)));
   }

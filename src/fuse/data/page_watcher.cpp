@@ -297,8 +297,8 @@ Task<> PageWatcher::finish_tasks() {
 }
 
 bool PageWatcher::is_idle() const {
-  return (can_pass_pages_ ? merges_.get_task_count() == 0 : files_.empty()) &&
-         services_.monitor.is_idle() && tasks_.get_task_count() == 0 &&
+  return merges_.get_task_count() == 0 && services_.monitor.is_idle() &&
+         tasks_.get_task_count() == 0 &&
          (services_.splicer == nullptr || !services_.splicer->has_descriptors());
 }
 

@@ -61,10 +61,8 @@ class PageWatcher {
   // Merges the changes and drops all references.
   Task<> release_all_files();
 
-  // False if the successor has no restore_state(). The pages are then released before a handover.
-  void set_can_pass_pages(bool can_pass_pages) { can_pass_pages_ = can_pass_pages; }
-  // Repeat it until is_idle().
-  Task<> prepare_handover();
+  // Precedes a handover. Repeat it until is_idle().
+  Task<> finish_tasks();
   [[nodiscard]] bool is_idle() const;
   // While it is suspended, no poll starts a merge.
   void set_suspended(bool is_suspended);
@@ -123,7 +121,6 @@ class PageWatcher {
   void release_pages(KernelInodeId inode, const std::function<bool(const Page&)>& predicate);
   void evict_pipe(const std::shared_ptr<const PagePipe>& pipe);
   Task<> release_excess_pages();
-  Task<> finish_tasks();
   void erase_empty_files();
   Task<> poll_pages();
   Task<> finish_close_after_merge(Request request);
@@ -153,7 +150,6 @@ class PageWatcher {
   std::map<KernelInodeId, File> files_;
   PageNumber last_number_ = 0;
   uint64_t tick_ = 0;  // Counts the seconds without a stalled READ.
-  bool can_pass_pages_ = false;
   WaitQueue page_added_;
   WaitQueue merge_finished_;
   TaskScope merges_{services_.loop};

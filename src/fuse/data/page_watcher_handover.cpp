@@ -8,10 +8,6 @@ namespace rollfs {
 template <>
 inline constexpr auto kStateFields<FileRange> = std::tuple(&FileRange::begin, &FileRange::end);
 
-Task<> PageWatcher::prepare_handover() {
-  return can_pass_pages_ ? finish_tasks() : release_all_files();
-}
-
 void PageWatcher::set_suspended(bool is_suspended) {
   if (is_suspended) {
     poller_.cancel_all();

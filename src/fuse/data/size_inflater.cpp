@@ -137,7 +137,7 @@ void SizeInflater::correct_lock_range(KernelInodeId inode, fuse_file_lock& range
   }
 }
 
-// Only release 1.2.1 uses the three constant fields.
+// The three constant fields are part of handover format 2.
 void SizeInflater::save_state(StateWriter& writer) const {
   std::set<KernelInodeId> inodes = appended_inodes_;
   for (const auto& [inode, increment] : increments_) {

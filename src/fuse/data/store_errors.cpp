@@ -271,12 +271,7 @@ void StoreErrors::restore_state(StateReader& reader) {
     reader.require(losses_.contains(inode) && inode < table_.get_id_limit(),
                    "an inode with lost stores is unknown or has no error");
   }
-  // Release 1.3.0 does not tell lost stores from lost writes.
-  inodes_with_lost_mappings_ = inodes_with_lost_stores_;
-  reader.read_section(kMappingInodeSection, [&] {
-    inodes_with_lost_mappings_.clear();
-    reader.read_into(inodes_with_lost_mappings_);
-  });
+  reader.read_section(kMappingInodeSection, [&] { reader.read_into(inodes_with_lost_mappings_); });
   reader.require(std::ranges::includes(inodes_with_lost_stores_, inodes_with_lost_mappings_),
                  "an inode with a lost mapping has no lost stores");
   reader.read_section(kSharedLossSection, [&] { reader.read_into(shared_losses_); });

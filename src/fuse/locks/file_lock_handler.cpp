@@ -165,7 +165,7 @@ Result<> FileLockHandler::restore_state(StateReader& reader) {
     reader.read_into(owners_[key]);
     confirmed_owners_.insert(key);
   }
-  // Release 1.2.1 watches the processes that lock descriptors of release 1.1.1.
+  // This map and the last list are empty, but part of handover format 2.
   reader.read<std::map<uint64_t, pid_t>>();
   for (size_t count = reader.read_count(); count > 0; --count) {
     const auto header = ArgumentReader(reader.read<Bytes>()).read<fuse_in_header>();

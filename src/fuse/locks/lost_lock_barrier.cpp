@@ -497,15 +497,9 @@ Result<> LostLockBarrier::restore_state(StateReader& reader) {
   }
   std::optional<std::set<pid_t>> unscanned_ids;
   reader.read_section(kUnscannedSection, [&] { reader.read_into(unscanned_ids); });
-  // Release 1.2.1 writes this section to keep release 1.2.0 from taking over.
-  reader.read_section({"fuse.barred_processes"}, [&] { reader.read<bool>(); });
   reader.restore_component(kLineageSection, lineage_);
   TRY(processes_.restore_state(reader));
   TRY(reader.get_status());
-  if (!unscanned_ids && !descriptions_.empty()) {  // Release 1.2.1 has served no OPEN of the files.
-    const std::vector<pid_t> process_ids = list_processes();
-    unscanned_ids.emplace(process_ids.begin(), process_ids.end());
-  }
   for (const pid_t process_id : unscanned_ids.value_or(std::set<pid_t>())) {
     if (!classifications.contains(process_id)) {
       add_unscanned_process(process_id);

@@ -48,7 +48,7 @@ class PermissionSynchronizer {
   // Returns true if that was needed and has succeeded, which also stores the permissions.
   Task<bool> try_pass_lock(KernelInodeId inode);
 
-  // See KernelCache::update_permissions() and update_ownership().
+  // See KernelCache::update_permissions().
   Task<> accept_update(Attributes attributes, uint64_t version);
   Task<> refresh_open_file(KernelInodeId inode);
   // Returns the attributes with which `request` must be answered, or null.

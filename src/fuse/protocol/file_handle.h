@@ -9,7 +9,7 @@ namespace rollfs {
 struct FileHandle {
   uint32_t loss_count = 0;          // KernelInode::loss_count at the open().
   uint32_t serial_number : 31 = 0;  // Distinguishes the descriptions of the inode.
-  uint32_t reports_closes : 1 = 0;  // Always 1. Only release 1.2.1 reads it.
+  uint32_t reports_closes : 1 = 0;  // Always 1, as in the handles that a kernel already has.
 };
 
 inline uint64_t encode_file_handle(FileHandle handle) { return std::bit_cast<uint64_t>(handle); }

@@ -6,7 +6,7 @@ namespace {
 
 constexpr StateSection kProtocolSection{"fuse.protocol", SectionKind::kMandatory};
 constexpr StateSection kRequestSection{"fuse.requests", SectionKind::kMandatory};
-// Release 1.2.1 requires it, but only release 1.1 had content for it.
+// Always empty, but part of handover format 2.
 constexpr StateSection kTwinSection{"fuse.twins", SectionKind::kMandatory};
 constexpr StateSection kLostStoreSection{"fuse.lost_stores", SectionKind::kMandatory};
 constexpr StateSection kPageSection{"fuse.page_invalidations", SectionKind::kMandatory};
@@ -33,8 +33,7 @@ Task<> KernelSession::restrict_caching() {
 void KernelSession::lift_caching_restriction() { metadata_cache_.lift_caching_restriction(); }
 
 // The successor inherits no writable page, so it needs neither their pins nor their reservations.
-Task<Result<>> KernelSession::suspend(std::string successor_release) {
-  page_watcher_.set_can_pass_pages(::strverscmp(successor_release.c_str(), "1.3") >= 0);
+Task<Result<>> KernelSession::suspend() {
   if (references_.is_restoring()) {
     co_return make_error(EBUSY, "some inodes in use have been unreadable since the rejoin");
   }
@@ -54,7 +53,7 @@ Task<Result<>> KernelSession::suspend(std::string successor_release) {
     co_await split_calls_.wait_for_calls();
     co_await size_updater_.release_lookup_counts();
     co_await writable_pages_.flush_all();
-    co_await page_watcher_.prepare_handover();
+    co_await page_watcher_.finish_tasks();
   }
   if (mode_ != Mode::kDraining) {
     co_return make_error(EBUSY, "the node is not serving");
@@ -141,7 +140,6 @@ Result<> KernelSession::restore_state(InodeTable table, StateReader& reader) {
   reader.restore_component(kNameSection, name_invalidator_);
   TRY(reader.restore_component(kFileLockSection, file_locks_));
   reader.restore_component(kDescriptorSection, open_files_);
-  TRY(DescriptorCounts::check_all_counted(reader));
   reader.restore_component(kInflatedSizeSection, open_files_.get_size_inflater());
   reader.restore_component(kProgramSection, open_files_.get_program_guard());
   reader.restore_component(kNameExpirySection, metadata_cache_.get_name_revoker());

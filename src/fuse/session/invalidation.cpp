@@ -104,12 +104,6 @@ Task<> KernelSession::update_size(InodeId id, uint64_t size, bool may_have_shrun
   return open_files_.update_size(id, size, may_have_shrunk);
 }
 
-Task<> KernelSession::update_ownership(InodeId id) {
-  return operations_ && open_files_.get_open_counts(id).total > 0
-             ? permissions_.refresh_open_file(table_.find_inode(id))
-             : Task<>();
-}
-
 // A node that does not serve yet will refresh all its inodes.
 Task<> KernelSession::update_permissions(Attributes attributes, uint64_t version) {
   co_await wait_until_resumed();

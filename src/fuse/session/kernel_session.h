@@ -67,7 +67,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   // handover.cpp
   Task<> restrict_caching() override;
   void lift_caching_restriction() override;
-  Task<Result<>> suspend(std::string successor_release) override;
+  Task<Result<>> suspend() override;
   void resume() override;
   Result<> save_state(StateWriter& writer) const override;
   Result<> restore_state(InodeTable table, StateReader& reader) override;
@@ -98,7 +98,6 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   [[nodiscard]] bool has_unreported_loss(InodeId id) const override;
   [[nodiscard]] std::vector<InodeId> list_snapshot_inodes() const override;
   Task<> update_size(InodeId id, uint64_t size, bool may_have_shrunk) override;
-  Task<> update_ownership(InodeId id) override;
   Task<> update_permissions(Attributes attributes, uint64_t version) override;
   void refresh_permissions() override;
   uint32_t get_deferral_tag() override { return store_errors_.get_deferral_tag(); }

@@ -82,7 +82,7 @@ class FuseSession : public MountFrontend {
   // Starts no further request, and returns when the running ones are answered. The session then
   // reads no request and makes no call into the node. Fails with EBUSY if it has no filesystem.
   // Call resume() after a failure or a cancellation too. detach_filesystem() also resumes it.
-  virtual Task<Result<>> suspend(std::string successor_release) = 0;
+  virtual Task<Result<>> suspend() = 0;
   virtual void resume() = 0;
   // Writes the InodeTable, then the rest. Changes nothing, so another thread may call it while the
   // event loop is blocked. Fails unless the session is suspended.

@@ -5,8 +5,6 @@
 namespace rollfs {
 namespace {
 
-constexpr StateSection kUncountedHandleSection{"fuse.uncounted_handles"};
-
 // __FMODE_EXEC, which execve() sets among the flags of its open.
 constexpr uint32_t kExecuteFlag = 0x20;
 
@@ -100,16 +98,6 @@ void DescriptorCounts::restore_state(StateReader& reader) {
     OpenCounts& counts = counts_[reader.read<KernelInodeId>()];
     reader.read_into(counts.write_only, counts.writable, counts.executing);
   }
-}
-
-Result<> DescriptorCounts::check_all_counted(StateReader& reader) {
-  std::map<KernelInodeId, uint32_t> uncounted_files;
-  reader.read_section(kUncountedHandleSection, [&] { reader.read_into(uncounted_files); });
-  if (!uncounted_files.empty()) {
-    return make_error(EBUSY, "{} files have been open since release 1.1; close them first",
-                      uncounted_files.size());
-  }
-  return {};
 }
 
 }  // namespace rollfs

@@ -30,8 +30,6 @@ class DescriptorCounts {
   void restore_counts(KernelInodeId inode, OpenCounts counts);
   void save_state(StateWriter& writer) const;
   void restore_state(StateReader& reader);
-  // Fails if the predecessor has open files that it has inherited from release 1.1.
-  static Result<> check_all_counted(StateReader& reader);
 
  private:
   InodeTable& table_;

@@ -93,13 +93,7 @@ Task<Result<LockGuard>> DiskFeatures::block_acls() {
 }
 
 Task<Result<>> DiskFeatures::enable_format_2() {
-  const Mutex::Guard guard = co_await mutex_.lock();
-  if (!has_feature(usable_version_, kFormat2Feature) && !superblock_.has_format_2) {
-    co_return make_error(EPERM, "disk format 2 needs protocol {}, but {} is active",
-                         format_version(kFormat2Feature.first_version),
-                         format_version(usable_version_));
-  }
-  co_return co_await change_superblock([](Superblock& superblock) {
+  return change_superblock([](Superblock& superblock) {
     if (!std::exchange(superblock.has_format_2, true)) {
       superblock.is_converting = superblock.has_unverified_data = true;
     }
@@ -126,48 +120,8 @@ Task<Result<>> DiskFeatures::change_superblock(std::function<void(Superblock&)> 
   co_return co_await refresh_flags();
 }
 
-Task<Result<>> DiskFeatures::change_secrets(std::function<void(Superblock&)> change) {
-  const Mutex::Guard guard = co_await mutex_.lock();
-  if (!has_feature(usable_version_, kEncryptionFeature)) {
-    co_return make_error(EPERM, "a rotation of the secret needs protocol {}, but {} is active",
-                         format_version(kEncryptionFeature.first_version),
-                         format_version(usable_version_));
-  }
-  co_return co_await change_superblock(std::move(change));
-}
-
 void DiskFeatures::apply_view(const View& view) {
-  usable_version_ = view.active_version;
   change_permission_ = check_superblock_change(view.quarantine, superblock_);
-}
-
-Task<Result<>> DiskFeatures::prepare_version_change(ProtocolVersion target) {
-  usable_version_ = std::min(usable_version_, target);
-  if (has_feature(target, kFormat2Feature)) {
-    co_return {};
-  }
-  const Mutex::Guard guard = co_await mutex_.lock();
-  CO_TRY(co_await refresh_flags());
-  if (superblock_.has_format_2) {
-    co_return make_error(EPERM, "the volume has disk format 2, which protocol {} cannot use",
-                         format_version(target));
-  }
-  if (superblock_.is_enabling_acls) {
-    co_return make_error(EPERM, "ACLs are being enabled; finish that with `rollfs enable-acls`");
-  }
-  // The backup is written first, and can replace the superblock at any later time.
-  const Result<Superblock> backup =
-      co_await read_superblock_copy(disk_, superblock_.get_backup_offset().value_or(0));
-  if (superblock_.rotation.other_secret || (backup && backup->rotation.other_secret)) {
-    co_return make_error(
-        EPERM, "a rotation of the secret has begun; finish it with `rollfs secret rotate`");
-  }
-  if (backup && backup->volume_id == superblock_.volume_id && backup->has_format_2) {
-    co_return make_error(EPERM,
-                         "the change to disk format 2 has begun; finish it with `rollfs upgrade "
-                         "finalize --format 2`");
-  }
-  co_return {};
 }
 
 }  // namespace rollfs

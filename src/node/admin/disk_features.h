@@ -7,7 +7,6 @@
 #include "dlm/lock_manager.h"
 #include "format/superblock.h"
 #include "node/admin/acl_stage.h"
-#include "runtime/sync.h"
 
 namespace rollfs {
 
@@ -24,22 +23,17 @@ class DiskFeatures {
   Task<Result<>> advance_acls(AclStage stage);
   // Keeps all nodes from reaching AclStage::kEnabled while the guard exists. Refreshes the flags.
   Task<Result<LockGuard>> block_acls();
-  // Returns once the flag is durable. Fails with EPERM while the protocol lacks the feature. A
-  // rollback could overtake the write of a cancelled call.
+  // Returns once the flag is durable.
   Task<Result<>> enable_format_2();
   Task<Result<>> record_device_identity();
   // Durably applies `change` to the stored superblock, and adopts the result.
   Task<Result<>> change_superblock(std::function<void(Superblock&)> change);
-  // The same for a step of a SecretRotation. Fails with EPERM while the protocol lacks that.
-  Task<Result<>> change_secrets(std::function<void(Superblock&)> change);
   // Adopts the flags that other nodes have set.
   Task<Result<>> refresh_flags();
   // Overwrites the superblock with its backup if it is damaged or outdated.
   Task<Result<>> repair_superblock();
 
-  // As in ClusterFilesystem. The second fails with EPERM if `target` cannot use the disk format.
   void apply_view(const View& view);
-  Task<Result<>> prepare_version_change(ProtocolVersion target);
 
  private:
   // Also refreshes the superblock.
@@ -48,10 +42,8 @@ class DiskFeatures {
   BlockDevice& disk_;
   Superblock& superblock_;
   LockManager& locks_;
-  ProtocolVersion usable_version_;
   Result<> change_permission_;  // Of check_superblock_change(), for the current view.
   bool is_flag_durable_ = false;
-  Mutex mutex_;  // Held from the test of the version until the flag is on the disk.
 };
 
 }  // namespace rollfs

@@ -47,17 +47,10 @@ Task<Result<Superblock>> format_volume(Environment environment, BlockDevice& dis
     co_return make_error(EINVAL, "the maximum protocol version is below those of this binary: {}",
                          format_versions(kSupportedVersions));
   }
-  const bool allows_format_2 = has_feature(versions.back(), kFormat2Feature);
   Superblock superblock = CO_TRY(plan_volume(disk.get_size(), disk.get_sector_size(),
-                                             options.format ? options.format == 2 : allows_format_2,
-                                             environment.random));
+                                             options.format != 1, environment.random));
   superblock.has_acls = options.has_acls;
   superblock.device_identity = disk.get_identity();
-  if (superblock.has_format_2 && !allows_format_2) {
-    co_return make_error(EINVAL, "disk format 2 needs protocol {}, but the maximum is {}",
-                         format_version(kFormat2Feature.first_version),
-                         format_version(versions.back()));
-  }
   const auto existing =
       CO_TRY(co_await check_existing_volume(environment, disk, options.is_forced));
   CO_TRY(co_await acquire_unused_disk(environment, disk, existing));

@@ -69,7 +69,7 @@ Task<Result<>> SecretRotation::run_steps() {
     if (version != 0) {
       CO_TRY(co_await wait_for_members());
     }
-    CO_TRY(co_await dependencies_.features.change_secrets([&](Superblock& superblock) {
+    CO_TRY(co_await dependencies_.features.change_superblock([&](Superblock& superblock) {
       if (superblock.rotation.version == version) {  // Another node may be rotating too.
         advance_rotation(superblock, dependencies_.environment);
       }

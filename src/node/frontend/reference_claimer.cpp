@@ -23,10 +23,6 @@ constexpr Duration kWithdrawalTimeout = 1s;
 static_assert(2 * (kPollInterval + kRenewalInterval) < GracePeriod::kClaimDeliveryDuration);
 static_assert(2 * (kCallTimeout + kRenewalInterval) < ReferenceClaims::kLifetime);
 
-bool ignores_claims(const Member& member) {
-  return ::strverscmp(member.software_version.c_str(), "1.3") < 0;
-}
-
 class ReferenceClaimer {
  public:
   ReferenceClaimer(Environment environment, const ClaimingMount& mount)
@@ -39,10 +35,6 @@ class ReferenceClaimer {
       if (view_ && view_->find_member_with_key(mount_.protection.reservation_key) == nullptr) {
         update_claim();
         update_senders();
-        if (mount_.handle_ignored_claim && !ranges_.empty() &&
-            std::ranges::any_of(view_->members, ignores_claims)) {
-          mount_.handle_ignored_claim();
-        }
       }
       co_await view_changed_.wait_until(loop.get_time() + kPollInterval);
     }

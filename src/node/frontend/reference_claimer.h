@@ -14,8 +14,6 @@ struct ClaimingMount {
   std::function<TimePoint()> get_lease_expiry;
   std::function<std::vector<RecordNumber>()> list_references;
   ByteSpan scratch_memory;  // See ScratchJournal.
-  // Optional. Called four times per second during a claim that some member ignores.
-  std::function<void()> handle_ignored_claim;
 };
 
 // Claims the references of `mount` from the eviction of its node on. Withdraws the claim and
