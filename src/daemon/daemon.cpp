@@ -99,6 +99,9 @@ Result<std::unique_ptr<Daemon>> Daemon::create(const DaemonContext& context,
                                                std::optional<NodeRestart> restart) {
   MountOptions options = TRY(parse_mount_options(configuration.mount_options));
   options.name = configuration.node_name;
+  if (options.failure_domain.empty()) {
+    options.failure_domain = get_host_name();
+  }
   start_log_thread();
   lock_memory();
   retain_freed_memory();

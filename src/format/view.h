@@ -40,8 +40,13 @@ struct Member {
   MasterPreference master_preference = MasterPreference::kDefault;
   bool is_suspect = false;  // The coordinator has recently failed to reach it, or it lags.
   LagCause lag_cause = LagCause::kNone;  // Of a suspect that is reachable.
+  std::string failure_domain;  // Empty before protocol 1.4, and until the member has declared it.
 
   bool operator==(const Member&) const = default;
+  // Members with the same result may fail together.
+  [[nodiscard]] std::string_view get_failure_domain() const {
+    return failure_domain.empty() ? host : failure_domain;
+  }
   [[nodiscard]] bool is_unreachable() const { return is_suspect && lag_cause == LagCause::kNone; }
 };
 

@@ -16,6 +16,8 @@ constexpr uint32_t kHasQuarantineFlag = 1;
 constexpr uint32_t kExhaustedQuarantineFlag = 2;
 constexpr uint32_t kHasEvictionsFlag = 4;
 
+constexpr uint8_t kHasFailureDomainBit = 0x80;  // In PackedMember::master_preference.
+
 struct PackedRecordHeader {
   Le64 magic;
   Le64 volume_id;
@@ -259,19 +261,25 @@ std::vector<ProtocolVersion> read_versions(ByteReader& reader) {
 }
 
 void append_member(Bytes& output, const Member& member) {
-  append_packed(output,
-                PackedMember{PackedNodeId::pack(member.id), member.reservation_key, member.port,
-                             static_cast<uint8_t>(member.master_preference),
-                             static_cast<uint8_t>(
-                                 member.is_suspect ? 1 + static_cast<int>(member.lag_cause) : 0)});
+  const uint8_t domain_bit = member.failure_domain.empty() ? 0 : kHasFailureDomainBit;
+  append_packed(
+      output,
+      PackedMember{
+          PackedNodeId::pack(member.id), member.reservation_key, member.port,
+          static_cast<uint8_t>(static_cast<uint8_t>(member.master_preference) | domain_bit),
+          static_cast<uint8_t>(member.is_suspect ? 1 + static_cast<int>(member.lag_cause) : 0)});
   append_short_string(output, member.host);
   append_short_string(output, member.software_version);
   append_versions(output, member.supported_versions);
   append_short_string(output, member.node_name);
+  if (domain_bit != 0) {
+    append_short_string(output, member.failure_domain);
+  }
 }
 
 Member read_member(ByteReader& reader) {
   const auto packed = reader.read<PackedMember>();
+  const bool has_domain = (packed.master_preference & kHasFailureDomainBit) != 0;
   return {.id = packed.id.unpack(),
           .reservation_key = packed.reservation_key,
           .host = read_short_string(reader),
@@ -279,9 +287,11 @@ Member read_member(ByteReader& reader) {
           .software_version = read_short_string(reader),
           .supported_versions = read_versions(reader),
           .node_name = read_short_string(reader),
-          .master_preference = MasterPreference{packed.master_preference},
+          .master_preference =
+              static_cast<MasterPreference>(packed.master_preference & ~kHasFailureDomainBit),
           .is_suspect = packed.suspicion != 0,
-          .lag_cause = static_cast<LagCause>(std::max(packed.suspicion - 1, 0))};
+          .lag_cause = static_cast<LagCause>(std::max(packed.suspicion - 1, 0)),
+          .failure_domain = has_domain ? read_short_string(reader) : ""};
 }
 
 Bytes encode_view_delta(const View& base, const View& view) {
@@ -387,7 +397,8 @@ size_t get_max_view_record_size(const View& view) {
                 (view.used_slot_count * kMaxBackupCount * sizeof(PackedBackup));
   for (const Member& member : view.members) {
     size += kEntryOverhead + member.host.size() + member.software_version.size() +
-            member.node_name.size() + (member.supported_versions.size() * sizeof(PackedVersion));
+            member.node_name.size() + member.failure_domain.size() +
+            (member.supported_versions.size() * sizeof(PackedVersion));
   }
   for (const RegisteredNode& node : view.registered_nodes) {
     size += 2 + node.name.size() + (node.supported_versions.size() * sizeof(PackedVersion));

@@ -13,6 +13,7 @@
 #include "membership/retry.h"
 #include "membership/stale_keys.h"
 #include "membership/version_policy.h"
+#include "membership/view_transition.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -27,13 +28,18 @@ Result<Member> describe_candidate(const MembershipContext& context) {
                         kMaxViewFieldLength, text);
     }
   }
+  if (options.failure_domain.size() > kMaxViewFieldLength) {
+    return make_error(EINVAL, "the failure domain has {} bytes, but the limit is {}",
+                      options.failure_domain.size(), kMaxViewFieldLength);
+  }
   return Member{.reservation_key = context.key,
                 .host = options.address.host,
                 .port = options.address.port,
                 .software_version = options.software_version,
                 .supported_versions = options.supported_versions,
                 .node_name = options.node_name,
-                .master_preference = options.master_preference};
+                .master_preference = options.master_preference,
+                .failure_domain = options.failure_domain};
 }
 
 // True for the errors with which a live coordinator answers.
@@ -217,8 +223,9 @@ class Joiner {
   }
 
   [[nodiscard]] Bytes encode_join_request() const {
-    return encode_membership_message(JoinRequest{candidate_, context_.options.previous_key},
-                                     view_->active_version);
+    JoinRequest request{candidate_, context_.options.previous_key};
+    request.candidate.failure_domain = get_listed_failure_domain(*view_, candidate_.failure_domain);
+    return encode_membership_message(std::move(request), view_->active_version);
   }
 
   Task<Result<NodeId>> call_coordinator(Address address) {

@@ -29,6 +29,7 @@ std::vector<const Member*> list_changed_members(const View& previous, const View
     if (const Member* old = previous.find_member(member.id);
         old == nullptr || old->is_suspect != member.is_suspect ||
         old->master_preference != member.master_preference ||
+        old->failure_domain != member.failure_domain ||
         is_dedicated_coordinator(previous, member.id) !=
             is_dedicated_coordinator(next, member.id)) {
       members.push_back(&member);
@@ -44,12 +45,14 @@ void assign_member_backups(const View& previous, View& next, const Member& owner
     return std::ranges::find(surviving, slot, &BackupAssignment::backup);
   };
   // Rendezvous hashing: a join or a departure changes at most one backup of each owner.
-  std::vector<std::tuple<bool, bool, uint64_t, SlotIndex>> candidates;
+  std::vector<std::tuple<bool, bool, bool, bool, uint64_t, SlotIndex>> candidates;
   const auto add_candidate = [&](const Member& member) {
     if (member.id != owner.id && !member.is_suspect && !is_dedicated_coordinator(next, member.id)) {
       const SlotIndex slot = member.id.slot;
       candidates.emplace_back(owner.is_suspect && find_surviving(slot) == surviving.end(),
                               member.master_preference == MasterPreference::kNever,
+                              member.get_failure_domain() == owner.get_failure_domain(),
+                              member.host == owner.host,
                               mix_bits((uint64_t{owner.id.slot} << 16) | slot), slot);
     }
   };

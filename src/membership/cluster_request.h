@@ -29,11 +29,12 @@ struct EvictionRequest {
   bool operator==(const EvictionRequest&) const = default;
 };
 
-// Member `id` now runs another binary, after a live handover.
+// Member `id` now runs another binary, after a live handover, or can list its failure domain.
 struct SoftwareDeclaration {
   NodeId id;
   std::string software_version;
   std::vector<ProtocolVersion> supported_versions;
+  std::string failure_domain;  // Empty without kFailureDomainFeature.
 
   bool operator==(const SoftwareDeclaration&) const = default;
 };

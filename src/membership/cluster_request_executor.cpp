@@ -21,7 +21,7 @@ Result<> switch_version(View& next, const View& voters, ProtocolVersion target) 
   }
   log_info("view {} changes the protocol from {} to {}", next.epoch,
            format_version(next.active_version), format_version(target));
-  next.active_version = target;
+  set_active_version(next, target);
   return {};
 }
 

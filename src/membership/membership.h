@@ -24,6 +24,7 @@ struct MembershipOptions {
   std::string software_version = ROLLFS_VERSION;
   std::vector<ProtocolVersion> supported_versions;
   MasterPreference master_preference = MasterPreference::kDefault;
+  std::string failure_domain;  // If empty, the host of `address` stands for it.
   // The key of the previous incarnation of this node, which has stopped, or 0. The coordinator
   // evicts it without waiting for a timeout.
   ReservationKey previous_key = 0;

@@ -49,6 +49,9 @@ void append_body(Bytes& output, const SoftwareDeclaration& declaration) {
   append_packed(output, PackedNodeId::pack(declaration.id));
   append_short_string(output, declaration.software_version);
   append_versions(output, declaration.supported_versions);
+  if (!declaration.failure_domain.empty()) {
+    append_short_string(output, declaration.failure_domain);
+  }
 }
 
 void append_body(Bytes& output, const ClusterRequest& request) {
@@ -124,7 +127,8 @@ std::optional<ClusterRequest> read_cluster_request(ByteReader& reader) {
       return EvictionRequest{reader.read<PackedNodeId>().unpack()};
     case 3:
       return SoftwareDeclaration{reader.read<PackedNodeId>().unpack(), read_short_string(reader),
-                                 read_versions(reader)};
+                                 read_versions(reader),
+                                 reader.get_remaining().empty() ? "" : read_short_string(reader)};
     default:
       return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "membership/request_client.h"
 
 #include "base/log.h"
+#include "membership/view_transition.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -15,6 +16,12 @@ Duration get_next_delay(Duration delay, const LocalMember& member) {
 // Any other error comes from the network, a change of coordinator or a temporary state.
 bool is_final_error(const Error& error) {
   return error.code == EPERM || error.code == EINVAL || error.code == ENOSPC;
+}
+
+// Becomes false at a finalize, since protocol 1.3 has no failure domains.
+bool lists_failure_domain(const View& view, NodeId id, const MembershipOptions& options) {
+  return view.find_member(id)->failure_domain ==
+         get_listed_failure_domain(view, options.failure_domain);
 }
 
 Task<Result<>> call_coordinator(MembershipContext& context, ViewPointer view,
@@ -67,14 +74,20 @@ Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& mem
 }
 
 Task<> declare_own_software(MembershipContext& context, LocalMember& member) {
-  const SoftwareDeclaration declaration{member.get_id(), context.options.software_version,
-                                        context.options.supported_versions};
   for (Duration delay = kFirstRetryDelay;; delay = get_next_delay(delay, member)) {
     const ViewPointer view = member.get_view();
+    const SoftwareDeclaration declaration{
+        member.get_id(), context.options.software_version, context.options.supported_versions,
+        get_listed_failure_domain(*view, context.options.failure_domain)};
     const Member& entry = *view->find_member(declaration.id);
     if (entry.software_version == declaration.software_version &&
-        entry.supported_versions == declaration.supported_versions) {
-      co_return;
+        entry.supported_versions == declaration.supported_versions &&
+        lists_failure_domain(*view, declaration.id, context.options)) {
+      while (lists_failure_domain(*member.get_view(), declaration.id, context.options)) {
+        co_await member.wait_for_change();
+      }
+      delay = kFirstRetryDelay;
+      continue;
     }
     const Result<> result = co_await call_coordinator(context, view, declaration);
     if (!result && is_final_error(result.error())) {

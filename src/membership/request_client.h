@@ -9,8 +9,8 @@ namespace rollfs {
 Task<Result<>> send_cluster_request(MembershipContext& context, LocalMember& member,
                                     const VersionChanger& changer, ClusterRequest request);
 
-// Makes the view list the software version and the protocol versions of `context.options`, which
-// differ from it after a live handover. Returns once it does.
+// Makes the view list the versions and the failure domain of `context.options`, which differ from
+// it after a live handover or a finalize. Never returns.
 Task<> declare_own_software(MembershipContext& context, LocalMember& member);
 
 }  // namespace rollfs

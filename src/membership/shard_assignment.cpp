@@ -1,7 +1,9 @@
 #include "membership/shard_assignment.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
+#include <utility>
 
 #include "membership/backup_assignment.h"
 
@@ -30,6 +32,39 @@ MasterRank get_rank(const View& view, const Member& member) {
                                                                : MasterRank::kOrdinary;
 }
 
+// Keeps kMaxMasterCount of `candidates`, taking each from the failure domain, and then the machine,
+// with the fewest so far. A tie keeps a previous master.
+void choose_spread_masters(std::vector<Candidate>& candidates, const View& next) {
+  struct Entry {
+    Candidate candidate;
+    size_t* domain_master_count = nullptr;
+    size_t* host_master_count = nullptr;
+  };
+  std::map<std::string_view, size_t> domain_master_counts;
+  std::map<std::string_view, size_t> host_master_counts;
+  std::vector<Entry> entries;
+  for (const Candidate& candidate : std::exchange(candidates, {})) {
+    const Member& member = *next.find_member_in_slot(candidate.slot);
+    entries.push_back({candidate, &domain_master_counts[member.get_failure_domain()],
+                       &host_master_counts[member.host]});
+  }
+  // A shard that moves now can wait for the replay of the unreachable node.
+  const bool keeps_masters = next.has_unreachable_node();
+  const auto get_cost = [keeps_masters](const Entry& entry) {
+    const auto& [slot, rank, shard_count] = entry.candidate;
+    return std::tuple(rank, keeps_masters && shard_count == 0, *entry.domain_master_count,
+                      *entry.host_master_count, shard_count == 0, slot);
+  };
+  while (candidates.size() < kMaxMasterCount) {
+    const auto best = std::ranges::min_element(entries, {}, get_cost);
+    ++*best->domain_master_count;
+    ++*best->host_master_count;
+    candidates.push_back(best->candidate);
+    *best = entries.back();
+    entries.pop_back();
+  }
+}
+
 // Returns the masters of `next`, in descending order of their previous shard counts.
 std::vector<Candidate> select_masters(const View& previous, const View& next) {
   const std::vector<size_t> shard_counts = count_shards_by_slot(previous);
@@ -39,13 +74,12 @@ std::vector<Candidate> select_masters(const View& previous, const View& next) {
     masters.push_back(
         {member.id.slot, get_rank(next, member), was_member ? shard_counts[member.id.slot] : 0});
   }
-  std::ranges::sort(masters, [](const Candidate& left, const Candidate& right) {
-    return std::tie(left.rank, right.shard_count, left.slot) <
-           std::tie(right.rank, left.shard_count, right.slot);
-  });
-  const MasterRank worst_rank = std::max(masters.front().rank, MasterRank::kOrdinary);
+  const MasterRank worst_rank =
+      std::max(std::ranges::min(masters, {}, &Candidate::rank).rank, MasterRank::kOrdinary);
   std::erase_if(masters, [&](const Candidate& master) { return master.rank > worst_rank; });
-  masters.resize(std::min(masters.size(), kMaxMasterCount));
+  if (masters.size() > kMaxMasterCount) {
+    choose_spread_masters(masters, next);
+  }
   std::ranges::sort(masters, [](const Candidate& left, const Candidate& right) {
     return std::tie(right.shard_count, left.slot) < std::tie(left.shard_count, right.slot);
   });

@@ -15,7 +15,8 @@ bool is_dedicated_coordinator(const View& view, NodeId id);
 // shard counts differ by at most one, as few shards as possible move, and those get `next.epoch`.
 //
 // Members with kPrefer are chosen first. A dedicated coordinator, members with kNever and suspects,
-// in that order, are masters only if there is no other candidate.
+// in that order, are masters only if there is no other candidate. Among equals, the masters are
+// spread evenly over the failure domains, and within each over its hosts.
 void assign_shards(const View& previous, View& next);
 
 // Returns the number of shards of each slot below `view.used_slot_count`.

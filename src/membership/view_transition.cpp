@@ -99,6 +99,7 @@ Result<NodeId> admit_member(View& next, Member candidate, const Superblock& supe
   candidate.id = id;
   candidate.is_suspect = false;
   candidate.lag_cause = LagCause::kNone;
+  candidate.failure_domain = get_listed_failure_domain(next, candidate.failure_domain);
   register_node(next, candidate);
   next.members.insert(std::ranges::lower_bound(next.members, id, {}, &Member::id),
                       std::move(candidate));
@@ -120,6 +121,7 @@ Result<> declare_software(View& next, const SoftwareDeclaration& declaration) {
   TRY(check_record_capacity(next, member->node_name));
   member->software_version = declaration.software_version;
   member->supported_versions = declaration.supported_versions;
+  member->failure_domain = get_listed_failure_domain(next, declaration.failure_domain);
   register_node(next, *member);
   return {};
 }
@@ -167,6 +169,17 @@ void record_eviction(View& next, const std::string& node_name, EvictionCause cau
   }
   records.insert(std::ranges::lower_bound(records, node_name, {}, &EvictionRecord::node_name),
                  {node_name, next.epoch, cause});
+}
+
+std::string get_listed_failure_domain(const View& view, const std::string& failure_domain) {
+  return has_feature(view.active_version, kFailureDomainFeature) ? failure_domain : "";
+}
+
+void set_active_version(View& next, ProtocolVersion version) {
+  next.active_version = version;
+  for (Member& member : next.members) {
+    member.failure_domain = get_listed_failure_domain(next, member.failure_domain);
+  }
 }
 
 void record_clean_shutdown(View& next) {

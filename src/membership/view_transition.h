@@ -35,6 +35,12 @@ void evict_member(View& next, NodeId id);
 // Notes the eviction of `node_name` by this view, as far as its protocol allows.
 void record_eviction(View& next, const std::string& node_name, EvictionCause cause);
 
+// Returns `failure_domain`, or an empty string if the protocol of `view` cannot list it.
+std::string get_listed_failure_domain(const View& view, const std::string& failure_domain);
+
+// Also removes what `version` cannot encode.
+void set_active_version(View& next, ProtocolVersion version);
+
 // Removes all members and recoveries, whose logs must be empty. Needs no assign_shards().
 void record_clean_shutdown(View& next);
 

@@ -47,6 +47,7 @@ MembershipOptions Incarnation::make_membership_options() const {
           .address = address,
           .supported_versions = options.list_usable_versions(),
           .master_preference = options.mount.master,
+          .failure_domain = options.mount.failure_domain,
           .previous_key = dependencies_.previous_key,
           .is_rejoining = dependencies_.is_rejoining,
           .ends_quarantine = options.mount.ends_quarantine && !dependencies_.is_rejoining};

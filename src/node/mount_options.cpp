@@ -118,11 +118,11 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
     options.master = value == "prefer" ? MasterPreference::kPrefer : MasterPreference::kNever;
   } else if (name == "mirror") {
     options.mirror = TRY(parse_mirror_scope(value));
-  } else if (name == "name") {
+  } else if (name == "name" || name == "failure_domain") {
     if (value.empty() || value.size() > kMaxLabelLength) {
       return make_error(EINVAL, "expected 1 to {} bytes", kMaxLabelLength);
     }
-    options.name = value;
+    (name == "name" ? options.name : options.failure_domain) = value;
   } else if (name == "network_delay") {
     options.network_delay = TRY(parse_duration(value));
     if (options.network_delay > kMaxNetworkDelay) {
@@ -221,10 +221,14 @@ Result<std::optional<std::string>> find_option_changes(std::string_view current,
              : std::nullopt;
 }
 
-std::string make_default_node_name(const std::string& mountpoint) {
+std::string get_host_name() {
   utsname system{};
   CHECK(::uname(&system) == 0);
-  return fmt::format("{}:{}", system.nodename, mountpoint).substr(0, kMaxLabelLength);
+  return system.nodename;
+}
+
+std::string make_default_node_name(const std::string& mountpoint) {
+  return fmt::format("{}:{}", get_host_name(), mountpoint).substr(0, kMaxLabelLength);
 }
 
 }  // namespace rollfs

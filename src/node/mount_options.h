@@ -26,8 +26,9 @@ struct MountOptions {
   MirrorScope mirror = MirrorScope::kRecentLocks;        // mirror=mastered|recent|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.
   std::string name;
-  Duration network_delay{};  // network_delay=DURATION, half of the added round trip
-  bool is_hard = false;      // hard: calls wait for a rejoin instead of failing with EIO
+  std::string failure_domain;  // failure_domain=NAME. The daemon's default is get_host_name().
+  Duration network_delay{};    // network_delay=DURATION, half of the added round trip
+  bool is_hard = false;        // hard: calls wait for a rejoin instead of failing with EIO
   // writeback. It has no effect, and stays for a live return to an earlier release.
   bool is_writeback = false;
   bool allows_other_users = false;  // allow_other
@@ -54,6 +55,7 @@ Result<std::string> change_mount_options(std::string_view text, std::string_view
 Result<std::optional<std::string>> find_option_changes(std::string_view current,
                                                        std::string_view expected);
 
+std::string get_host_name();
 // Returns "HOSTNAME:MOUNTPOINT", shortened to the limit of `name`.
 std::string make_default_node_name(const std::string& mountpoint);
 

@@ -19,7 +19,8 @@ TEST(MountOptionsTest, HasSafeDefaults) {
 TEST(MountOptionsTest, ParsesEveryOption) {
   const Result<MountOptions> options = parse_mount_options(
       "listen=127.0.0.1:7000,cache_size=64M,writeback,hard,max_protocol=1.2,master=never,"
-      "name=render-7,network_delay=100us,allow_other,ro,noexec,durability=close");
+      "name=render-7,failure_domain=rack-2,network_delay=100us,allow_other,ro,noexec,durability="
+      "close");
   ASSERT_OK(options);
   EXPECT_EQ(options->listen_address, (Address{"127.0.0.1", 7000}));
   EXPECT_EQ(options->filesystem.cache_size, 64 * kMiB);
@@ -29,6 +30,7 @@ TEST(MountOptionsTest, ParsesEveryOption) {
   EXPECT_EQ(options->max_protocol, (ProtocolVersion{1, 2}));
   EXPECT_EQ(options->master, MasterPreference::kNever);
   EXPECT_EQ(options->name, "render-7");
+  EXPECT_EQ(options->failure_domain, "rack-2");
   EXPECT_EQ(options->network_delay, 100us);
   EXPECT_TRUE(options->allows_other_users);
   EXPECT_EQ(options->mount_flags, MS_RDONLY | MS_NOEXEC);
@@ -47,7 +49,8 @@ TEST(MountOptionsTest, NamesInvalidOption) {
   for (const std::string option :
        {"fast", "speed=1", "cache_size", "cache_size=", "cache_size=1X", "cache_size=4K", "hard=1",
         "listen=localhost", "listen=0.0.0.0:1", "max_protocol=1", "master=always", "mirror=none",
-        "name=", "network_delay=5", "network_delay=2s", "durability", "durability=never"}) {
+        "name=", "failure_domain=", "network_delay=5", "network_delay=2s", "durability",
+        "durability=never"}) {
     const Result<MountOptions> options = parse_mount_options("rw," + option);
     ASSERT_EQ(get_error_code(options), EINVAL) << option;
     EXPECT_THAT(options.error().message, testing::HasSubstr("'" + option + "'"));

@@ -36,6 +36,7 @@ Json encode_member(const Member& member) {
           {"is_suspect", member.is_suspect},
           {"demotion_cause", member.is_suspect ? Json(format_demotion_cause(member)) : Json()},
           {"address", Address{member.host, member.port}.to_string()},
+          {"failure_domain", member.get_failure_domain()},
           {"software_version", member.software_version},
           {"supported_protocol_versions", encode_versions(member.supported_versions)}};
 }
