@@ -61,12 +61,20 @@ struct PendingRecovery {
 };
 
 // A node that has been a member. It stays registered while it is absent, so that the active
-// version is never raised beyond what it supports.
+// version is not raised beyond what it supports.
 struct RegisteredNode {
   std::string name;
   std::vector<ProtocolVersion> supported_versions;  // As of its latest admission.
 
   bool operator==(const RegisteredNode&) const = default;
+};
+
+// When a registered node last left the members.
+struct Departure {
+  std::string node_name;
+  uint64_t epoch = 0;
+
+  bool operator==(const Departure&) const = default;
 };
 
 struct ShardAssignment {
@@ -104,6 +112,7 @@ struct View {
   std::vector<BackupAssignment> backups;         // Sorted.
   Quarantine quarantine;                         // Empty before protocol 1.3.
   std::vector<EvictionRecord> evictions;         // The latest, sorted by name. Empty before 1.3.
+  std::vector<Departure> departures;             // Sorted by name. Empty before protocol 1.4.
 
   bool operator==(const View&) const = default;
 

@@ -15,6 +15,9 @@ constexpr uint64_t kViewMagic = 0x574549564c4c4f52;  // "ROLLVIEW"
 constexpr uint32_t kHasQuarantineFlag = 1;
 constexpr uint32_t kExhaustedQuarantineFlag = 2;
 constexpr uint32_t kHasEvictionsFlag = 4;
+constexpr uint32_t kHasDeparturesFlag = 8;
+constexpr uint32_t kKnownFlags =
+    kHasQuarantineFlag | kExhaustedQuarantineFlag | kHasEvictionsFlag | kHasDeparturesFlag;
 
 constexpr uint8_t kHasFailureDomainBit = 0x80;  // In PackedMember::master_preference.
 
@@ -119,6 +122,15 @@ RegisteredNode read_registered_node(ByteReader& reader) {
   return {read_short_string(reader), read_versions(reader)};
 }
 
+void append_departure(Bytes& output, const Departure& departure) {
+  append_short_string(output, departure.node_name);
+  append_packed(output, Le64(departure.epoch));
+}
+
+Departure read_departure(ByteReader& reader) {
+  return {read_short_string(reader), reader.read<Le64>()};
+}
+
 void append_eviction(Bytes& output, const EvictionRecord& record) {
   append_short_string(output, record.node_name);
   append_packed(output, Le64(record.epoch));
@@ -168,6 +180,7 @@ SlotIndex get_sort_key(const Member& member) { return member.id.slot; }
 SlotIndex get_sort_key(const PendingRecovery& recovery) { return recovery.id.slot; }
 std::string_view get_sort_key(const RegisteredNode& node) { return node.name; }
 std::string_view get_sort_key(const EvictionRecord& record) { return record.node_name; }
+std::string_view get_sort_key(const Departure& departure) { return departure.node_name; }
 
 constexpr auto kSortOrder = [](const auto& left, const auto& right) {
   return get_sort_key(left) < get_sort_key(right);
@@ -302,7 +315,8 @@ Bytes encode_view_delta(const View& base, const View& view) {
                             .active_version = PackedVersion::pack(view.active_version),
                             .flags = (has_quarantine ? kHasQuarantineFlag : 0) |
                                      (view.quarantine.is_exhausted ? kExhaustedQuarantineFlag : 0) |
-                                     (view.evictions.empty() ? 0 : kHasEvictionsFlag),
+                                     (view.evictions.empty() ? 0 : kHasEvictionsFlag) |
+                                     (view.departures.empty() ? 0 : kHasDeparturesFlag),
                             .coordinator = PackedNodeId::pack(view.coordinator),
                             .writer_key = view.writer_key,
                             .used_slot_count = view.used_slot_count,
@@ -333,13 +347,16 @@ Bytes encode_view_delta(const View& base, const View& view) {
   if (!view.evictions.empty()) {
     append_list_delta(output, base.evictions, view.evictions, append_eviction);
   }
+  if (!view.departures.empty()) {
+    append_list_delta(output, base.departures, view.departures, append_departure);
+  }
   return output;
 }
 
 Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_count) {
   ByteReader reader(delta);
   const auto fields = reader.read<PackedViewFields>();
-  if ((fields.flags & ~(kHasQuarantineFlag | kExhaustedQuarantineFlag | kHasEvictionsFlag)) != 0) {
+  if ((fields.flags & ~kKnownFlags) != 0) {
     return make_error(kErrorCorrupt, "view has unknown flags {:#x}", fields.flags.value());
   }
   View view{.epoch = fields.epoch,
@@ -376,6 +393,9 @@ Result<View> apply_view_delta(const View& base, ByteSpan delta, SlotIndex slot_c
   if ((fields.flags & kHasEvictionsFlag) != 0) {
     view.evictions = TRY(apply_list_delta(reader, base.evictions, read_eviction));
   }
+  if ((fields.flags & kHasDeparturesFlag) != 0) {
+    view.departures = TRY(apply_list_delta(reader, base.departures, read_departure));
+  }
   if (!reader.is_complete()) {
     return make_error(kErrorCorrupt, "view of {} bytes is truncated or too long", delta.size());
   }
@@ -401,9 +421,21 @@ size_t get_max_view_record_size(const View& view) {
             (member.supported_versions.size() * sizeof(PackedVersion));
   }
   for (const RegisteredNode& node : view.registered_nodes) {
-    size += 2 + node.name.size() + (node.supported_versions.size() * sizeof(PackedVersion));
+    size += get_encoded_size(node);
+  }
+  // Each takes no more than the removal of its member has freed.
+  for (const Departure& departure : view.departures) {
+    size += get_encoded_size(departure);
   }
   return round_up(size, kBlockSize);
+}
+
+size_t get_encoded_size(const RegisteredNode& node) {
+  return 2 + node.name.size() + (node.supported_versions.size() * sizeof(PackedVersion));
+}
+
+size_t get_encoded_size(const Departure& departure) {
+  return 1 + departure.node_name.size() + sizeof(Le64);
 }
 
 size_t get_encoded_size(const Quarantine& quarantine) {

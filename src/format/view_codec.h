@@ -44,6 +44,8 @@ struct ViewRecordHeader {
 uint64_t get_view_record_offset(const Superblock& superblock, uint64_t epoch);
 // Returns an upper bound on the record size of `view`, whatever its shards and backups become.
 size_t get_max_view_record_size(const View& view);
+size_t get_encoded_size(const RegisteredNode& node);
+size_t get_encoded_size(const Departure& departure);
 size_t get_encoded_size(const Quarantine& quarantine);
 
 // Returns whole sectors, for the copy at `offset`, which by default is the first one.

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "format/view_codec.h"
 #include "membership/quarantine/transition.h"
+#include "membership/registration_expiry.h"
 #include "rpc/protocol_version.h"
 
 namespace rollfs {
@@ -41,21 +42,21 @@ void register_node(View& view, const Member& member) {
     node = view.registered_nodes.insert(node, {.name = member.node_name});
   }
   node->supported_versions = member.supported_versions;
+  erase_departure(view, member.node_name);
 }
 
-void erase_eviction(View& view, const std::string& node_name) {
-  std::erase_if(view.evictions, [&](const auto& record) { return record.node_name == node_name; });
+bool is_registered(const View& view, const std::string& node_name) {
+  return std::ranges::binary_search(view.registered_nodes, node_name, {}, &RegisteredNode::name);
 }
 
 // Only a new name must leave a margin, so that a registered node can always start the cluster and
 // forget the others. The size is in whole blocks, of which the first has room for one member.
 Result<> check_record_capacity(const View& view, const std::string& node_name) {
-  const bool is_registered =
-      std::ranges::binary_search(view.registered_nodes, node_name, {}, &RegisteredNode::name);
-  if (is_registered && view.members.empty()) {
+  const bool is_known = is_registered(view, node_name);
+  if (is_known && view.members.empty()) {
     return {};
   }
-  const size_t required_size = is_registered ? kMaxAdmissionSize : kRegistrationMargin;
+  const size_t required_size = is_known ? kMaxAdmissionSize : kRegistrationMargin;
   if (get_max_view_record_size(view) + required_size > kViewCopySize) {
     return make_error(ENOSPC,
                       "the view record is full with {} members and {} registered nodes; run "
@@ -93,6 +94,9 @@ Result<NodeId> admit_member(View& next, Member candidate, const Superblock& supe
     return make_error(EBUSY,
                       "recent failures have left only the spare space that the members need; wait "
                       "for up to an hour, or see `rollfs node end-quarantine --help`");
+  }
+  if (!is_registered(next, candidate.node_name)) {
+    expire_registrations(next);
   }
   TRY(check_record_capacity(next, candidate.node_name));
   const NodeId id{.slot = *slot, .incarnation = next.epoch};
@@ -133,8 +137,7 @@ Result<> forget_node(View& next, const std::string& node_name) {
   }
   const auto member = std::ranges::find(next.members, node_name, &Member::node_name);
   if (member == next.members.end()) {
-    erase_eviction(next, node_name);
-    next.registered_nodes.erase(node);
+    erase_registration(next, node_name);
   } else if (member->supported_versions != node->supported_versions) {
     register_node(next, *member);
   } else {
@@ -146,6 +149,7 @@ Result<> forget_node(View& next, const std::string& node_name) {
 void remove_member(View& next, NodeId id) {
   if (const Member* member = next.find_member(id)) {
     erase_eviction(next, member->node_name);
+    record_departure(next, member->node_name);
   }
   std::erase_if(next.members, [&](const Member& member) { return member.id == id; });
   if (next.coordinator == id) {
@@ -177,12 +181,18 @@ std::string get_listed_failure_domain(const View& view, const std::string& failu
 
 void set_active_version(View& next, ProtocolVersion version) {
   next.active_version = version;
+  if (!has_feature(version, kRegistrationExpiryFeature)) {
+    next.departures.clear();
+  }
   for (Member& member : next.members) {
     member.failure_domain = get_listed_failure_domain(next, member.failure_domain);
   }
 }
 
 void record_clean_shutdown(View& next) {
+  for (const Member& member : next.members) {
+    record_departure(next, member.node_name);
+  }
   next.members.clear();
   next.recoveries.clear();
   next.backups.clear();

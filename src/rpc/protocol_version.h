@@ -31,6 +31,8 @@ inline constexpr ProtocolFeature kQuarantineFeature{kProtocol13};
 inline constexpr ProtocolVersion kProtocol14{.major = 1, .minor = 4};
 // Member::failure_domain.
 inline constexpr ProtocolFeature kFailureDomainFeature{kProtocol14};
+// View::departures.
+inline constexpr ProtocolFeature kRegistrationExpiryFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};
