@@ -119,7 +119,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     volume_.is_changing_version = true;
     set_usable_version(std::min(volume_.view->active_version, target));
-    CO_TRY(co_await pending_.insert_all_names());
+    CO_TRY(co_await (target < volume_.view->active_version ? pending_.prepare_rollback()
+                                                           : pending_.insert_all_names()));
     co_return co_await log_.checkpoint();
   }
 
@@ -189,6 +190,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   void resume_held_seals() override { seals_.resume_held_seals(); }
 
   Task<Result<>> suspend_background_changes() override {
+    std::ignore = co_await pending_.insert_all_names();  // A listing would move them later.
     co_await volume_.background_gate.close();
     co_await cleaner_.try_flush_entries();  // A listing of the snapshots would move them later.
     co_return {};
@@ -834,7 +836,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   DirectoryTimes times_;
   DirectorySharing sharing_{volume_, space_, directories_, times_};
   PendingNames pending_{volume_, table_, space_, inodes_, sharing_};
-  ScratchPredictor scratch_{volume_, directories_, times_, pending_};
+  ScratchPredictor scratch_{volume_, directories_, times_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
   SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_, quotas_};
   AttributeOperations attributes_{volume_,      space_, inodes_,  files_,
@@ -846,7 +848,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   SnapshotNamespace snapshot_namespace_{volume_, snapshot_cache_, files_, prefetcher_};
   NameResolver resolver_{volume_,     inodes_,  references_, buckets_,    directories_, sharing_,
                          attributes_, orphans_, predictor_,  prefetcher_, pending_};
-  DirectoryWatcher watcher_{volume_, inodes_, references_, directories_};
+  DirectoryWatcher watcher_{volume_, inodes_, references_, directories_, pending_, resolver_};
   HandleOperations handles_{inodes_, references_, attributes_, watcher_};
   DataLossOperations losses_{volume_, space_, inodes_};
   DeferredCreations deferred_creations_{log_};

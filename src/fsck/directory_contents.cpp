@@ -39,14 +39,13 @@ class DirectorySalvage {
     std::vector<BucketEntry> pending_names = list_pending_names();
     for (std::vector<BucketEntry>& bucket_entries : entries) {
       for (BucketEntry& entry : std::exchange(bucket_entries, {})) {
-        if (S_ISDIR(entry.file_type) && context_.find_inode(entry.inode.number) == nullptr) {
-          CO_TRY(co_await recreate_if_damaged(entry.inode));
-        }
+        CO_TRY(co_await recreate_listed_directory(entry));
         add_entry(std::move(entry));
       }
     }
     const auto stored_count = std::ssize(contents_.entries);
     for (BucketEntry& entry : pending_names) {
+      CO_TRY(co_await recreate_listed_directory(entry));
       add_entry(std::move(entry));
     }
     contents_.pending_entries.assign(contents_.entries.begin() + stored_count,
@@ -154,6 +153,12 @@ class DirectorySalvage {
                   [this](const BucketEntry& entry) { return !names_.insert(entry.name).second; });
     contents_.unindexed_buckets.push_back({record, bucket.block, std::move(entries)});
     co_return {};
+  }
+
+  Task<Result<>> recreate_listed_directory(const BucketEntry& entry) {
+    return S_ISDIR(entry.file_type) && context_.find_inode(entry.inode.number) == nullptr
+               ? recreate_if_damaged(entry.inode)
+               : Result<>();
   }
 
   // The repair empties the slot tables that list them.

@@ -33,6 +33,8 @@ inline constexpr ProtocolVersion kProtocol14{.major = 1, .minor = 4};
 inline constexpr ProtocolFeature kFailureDomainFeature{kProtocol14};
 // View::departures.
 inline constexpr ProtocolFeature kRegistrationExpiryFeature{kProtocol14};
+// Pending names of every file type, and of files that had a name before.
+inline constexpr ProtocolFeature kGeneralPendingNameFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

@@ -21,6 +21,7 @@ class DeferredCreationTest : public FilesystemTest, public testing::WithParamInt
     std::ignore = get_node(0).run_task(start_rename());
     ASSERT_OK(get_node(0).unlink_file("/directory/new"));
     get_filesystem().drop_references(file, 1);
+    cluster_->advance_clock(100ms);  // The release of the bucket writes it home.
     cluster_->get_disk().pause_commands(1s, get_node(0).get_host());
     file_ = create_file();
   }

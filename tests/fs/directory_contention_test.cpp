@@ -105,7 +105,7 @@ TEST_F(DirectoryContentionTest, WritersOfANewDirectoryDoNotTakeItsIndexInTurn) {
   start_large_cluster();
   EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
   EXPECT_GT(probes_.get_count("fs.index_request_withdrawn"), 0);
-  EXPECT_THAT(probes_.get_count("fs.buckets_split_early"), testing::AnyOf(2, 3, 4));
+  EXPECT_THAT(probes_.get_count("fs.buckets_split_early"), testing::AnyOf(1, 2, 3, 4));
   expect_published_names();
 }
 
@@ -115,9 +115,13 @@ TEST_F(DirectoryContentionTest, QueueForABucketStartsASplitAndYieldsToIt) {
   share_directory("/target");
   ASSERT_EQ(probes_.get_count("fs.buckets_split_early"), 0);
   EXPECT_LT(wait_for_calls(start_publishers()) / 1ms, kQueueDuration / 1ms);
-  EXPECT_GT(probes_.get_count("fs.index_yielded"), 0);
-  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 2);
+  // The listing makes all nodes insert their pending names at once.
+  const Duration start_time = cluster_->get_simulator().get_elapsed_time();
   expect_published_names();
+  EXPECT_LT((cluster_->get_simulator().get_elapsed_time() - start_time) / 1ms,
+            kQueueDuration / 1ms);
+  EXPECT_GT(probes_.get_count("fs.index_yielded"), 0);
+  EXPECT_EQ(probes_.get_count("fs.buckets_split_early"), 1);
 }
 
 TEST_F(DirectoryContentionTest, FewWritersLeaveSeveralNamesPerBucket) {
@@ -178,7 +182,7 @@ TEST_F(DirectoryContentionTest, ListingOfAnIdleDirectoryLocksNoBucketAndReadsThe
   wait_for_calls(start_publishers());
   cluster_->advance_clock(500ms);
   EXPECT_EQ(probes_.get_count("fs.directory_unshared"), 0);
-  cluster_->advance_clock(1s);
+  cluster_->advance_clock(2s);  // The last change is the insertion of the pending names.
   EXPECT_EQ(probes_.get_count("fs.directory_unshared"), 2);
 
   const WorkCounters before = get_work_counters();

@@ -1,5 +1,7 @@
 // The locks that a node requests or gives up before they are needed, and when it must not.
 #include "fs/filesystem_fixture.h"
+#include "fs/volume.h"
+#include "node/incarnation.h"
 
 namespace rollfs {
 namespace {
@@ -143,33 +145,26 @@ TEST_F(LockPredictionTest, OpenBeforeAnAppendRequestsOnlyTheExclusiveLock) {
   EXPECT_EQ(require_value(get_node(0).read_file("/log")).size(), 12 * 6);
 }
 
-TEST_F(LockPredictionTest, RenameReleasesItsTargetBucketUnlessThisNodeChangedItLast) {
+TEST_F(LockPredictionTest, InsertionReleasesItsBucketUnlessThisNodeChangedItLast) {
   SimulatedNode& node = get_node(1);
-  ASSERT_OK(node.write_file("/file", "data"));
-  ASSERT_OK(get_node(0).write_file("/shared/other", "data"));
-  ASSERT_OK(node.get_attributes("/shared"));
-  cluster_->advance_clock(2s);
-  const uint64_t lock_count = node.get_status().locks.cached_lock_count;
-
-  ASSERT_OK(node.rename_file("/file", "/shared/first"));
-  cluster_->advance_clock(2s);
-  EXPECT_EQ(node.get_status().locks.cached_lock_count, lock_count);
-  ASSERT_OK(node.rename_file("/shared/first", "/shared/second"));
-  cluster_->advance_clock(2s);
-  EXPECT_EQ(node.get_status().locks.cached_lock_count, lock_count + 1);
-}
-
-TEST_F(LockPredictionTest, LookupAfterARenameTakesTheBucketExclusively) {
-  for (int index = 0; index < 8; ++index) {
-    const std::string target_path = fmt::format("/shared/{}", index);
-    ASSERT_OK(get_node(1).write_file("/file", "data"));
-    ASSERT_OK(get_node(0).write_file(target_path + "-other", "data"));
+  const auto publish_file = [&](size_t index, const std::string& name) {
+    EXPECT_OK(get_node(index).write_file("/" + name, "data"));
+    EXPECT_OK(get_node(index).rename_file("/" + name, "/shared/" + name));
     cluster_->advance_clock(2s);
-    const uint64_t lock_count = get_node(0).get_status().locks.cached_lock_count;
-    ASSERT_EQ(get_error_code(get_node(1).open_file(target_path)), ENOENT);
-    EXPECT_EQ(get_node(0).get_status().locks.cached_lock_count, lock_count - (index > 0 ? 1 : 0));
-    ASSERT_OK(get_node(1).rename_file("/file", target_path));
-  }
+  };
+  publish_file(1, "first");
+  publish_file(0, "other");
+  const InodeId directory = require_value(node.open_file("/shared"));
+  const LockName bucket =
+      make_lock_name(LockType::kBucket, read_directory_index(directory).root.extents.front().value);
+  const auto holds_bucket = [&] {
+    const LockManager& locks = node.get_daemon().find_incarnation()->get_locks();
+    return std::ranges::count(locks.list_held_names(SIZE_MAX), bucket) > 0;
+  };
+  publish_file(1, "second");
+  EXPECT_FALSE(holds_bucket());
+  publish_file(1, "third");
+  EXPECT_TRUE(holds_bucket());
 }
 
 }  // namespace

@@ -105,7 +105,10 @@ TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
   const ProbeCounter probes;
   ASSERT_OK(get_node(1).open_file("/shared"));
   ASSERT_OK(
-      get_node(1).run_task(get_node(1).get_mount().create(directory, "fresh", {.mode = S_IFREG})));
+      get_node(1).run_task(get_node(1).get_mount().create(directory, "old", {.mode = S_IFREG})));
+  // The name enters its bucket, which the second rename then keeps in EX.
+  ASSERT_OK(get_node(1).rename_file("/shared/old", "/shared/old"));
+  ASSERT_OK(get_node(1).rename_file("/shared/old", "/shared/fresh"));
   const InodeId file = require_value(get_node(2).open_file("/shared/fresh"));
   ASSERT_EQ(probes.get_count("fs.bucket_ownership_retained"), 1);
   ASSERT_FALSE(is_name_at_home());
@@ -115,9 +118,7 @@ TEST_P(OwnershipTest, RecordsAreAtHomeBeforeAnotherNodeHasThemExclusively) {
   Filesystem& mount = get_node(2).get_mount();
   ASSERT_OK(get_node(2).run_task(mount.write(file, 0, {}, {})));
   EXPECT_EQ(read_home(file.number).type, MetadataType::kInode);
-  ASSERT_EQ(get_error_code(get_node(2).run_task(
-                mount.create(directory, "fresh", {.mode = S_IFREG, .is_exclusive = true}))),
-            EEXIST);
+  ASSERT_EQ(get_error_code(get_node(2).remove_directory("/shared/fresh")), ENOTDIR);
   EXPECT_TRUE(is_name_at_home());
 }
 

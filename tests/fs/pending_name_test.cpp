@@ -44,6 +44,9 @@ class PendingNameTest : public SeededFilesystemTest {
     const ProbeCounter probes;
     const InodeId file = require_value(get_node(1).create_file("/shared/" + name));
     EXPECT_EQ(probes.get_count("fs.pending_name_added"), 1);
+    // Keeps the name from the background insertion.
+    require_value(
+        get_node(1).run_task(get_node(1).get_mount().open_descriptor(file, DescriptorMode::kRead)));
     return file;
   }
 
@@ -56,7 +59,9 @@ class PendingNameTest : public SeededFilesystemTest {
 
   // Returns the offsets of the table, the header and the record that lead to the names of node 1.
   std::vector<uint64_t> kill_name_owner() {
+    const ProbeCounter probes;
     cluster_->advance_clock(10s);  // Ends with a checkpoint.
+    EXPECT_EQ(probes.get_count("fs.pending_name_inserted"), 0);
     const SlotIndex slot = get_node(1).get_status().id->slot;
     get_node(1).kill();
     const Superblock& superblock = cluster_->get_superblock();
@@ -405,10 +410,11 @@ TEST_P(RecordReservePendingNameTest, ListingSplitsABucketRepeatedlyWithoutAFreeI
     ASSERT_OK(create_file());
   }
   create_pending_name(names.back());
-  const ProbeCounter probes;
   for (const std::string& name : std::span(names).first(stored_count)) {
     ASSERT_OK(get_node(0).create_symlink("/shared/" + name, "target"));
   }
+  cluster_->advance_clock(2s);  // Inserts those names.
+  const ProbeCounter probes;
   Filesystem& mount = get_node(0).get_mount();
   while (get_node(0).run_task(mount.create_temporary_file(kRootInode, make_scratch_file()))) {
   }
@@ -465,7 +471,8 @@ TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
 }
 
 TEST(PendingNameCodecTest, MatchesGoldenBytes) {
-  const PendingName name{{0x11, 0x12}, {.name = "abc", .inode = {0x21, 0x22}}};
+  const PendingName name{{0x11, 0x12},
+                         {.name = "abc", .inode = {0x21, 0x22}, .file_type = S_IFREG}};
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_pending_names({name}), "")),
             "110000000000000012000000"
             "21000000000000002200000003616263");
@@ -481,6 +488,12 @@ TEST(PendingNameCodecTest, MatchesGoldenBytes) {
   EXPECT_EQ(decode_name_value(value, name.parent, "abd"), std::nullopt);
   EXPECT_EQ(decode_name_value(value, kRootInode, "abc"), std::nullopt);
   EXPECT_EQ(decode_name_value({}, name.parent, "abc"), std::nullopt);
+
+  const PendingName link{{0x11, 0x12},
+                         {.name = "abc", .inode = {0x21, 0x22}, .file_type = S_IFLNK}};
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(encode_pending_names({link}), "")),
+            "110000000000000012000000"
+            "210000000000000022000000000a03616263");
 }
 
 }  // namespace

@@ -68,9 +68,10 @@ TEST_P(SharedDirectoryTest, ContentionSplitsTheBucketsAndLosesNoName) {
   for (PendingCall<void>& writer : writers) {
     ASSERT_OK(writer.wait_for_result());
   }
-  EXPECT_GT(probes_.get_count("fs.buckets_split_early"), 0);
   std::ranges::sort(all_names);
   EXPECT_EQ(require_value(get_node(1).list_directory("/shared")), all_names);
+  cluster_->advance_clock(500ms);
+  EXPECT_GT(probes_.get_count("fs.buckets_split_early"), 0);
 
   for (const std::string& name : all_names) {
     ASSERT_OK(get_node(generate_below(4)).unlink_file("/shared/" + name));
@@ -138,6 +139,7 @@ TEST_P(SharedDirectoryTest, BucketValueCarriesOneShortName) {
   const std::string long_name(100, 'x');
   for (const std::string& name : {std::string("short"), long_name}) {
     ASSERT_OK(get_node(1).write_file("/shared/" + name, "data"));
+    cluster_->advance_clock(2s);  // Inserts the pending name.
     const uint64_t count = probes_.get_count("fs.bucket_entries_from_value");
     EXPECT_TRUE(has_content(get_node(2).read_file("/shared/" + name), "data"));
     EXPECT_EQ(probes_.get_count("fs.bucket_entries_from_value") > count, name != long_name);

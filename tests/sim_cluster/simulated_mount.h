@@ -103,6 +103,9 @@ class SimulatedMount : public MountFrontend,
   Task<> revoke_name(InodeId id) override;
   Task<> revoke_entries(InodeId directory) override;
   void drop_idle_references(InodeId id) override;
+  void set_directory_locator(DirectoryLocator& locator) override { locator_ = &locator; }
+  // Requires is_attached().
+  DirectoryLocator& get_directory_locator() { return *locator_; }
   Task<> follow_directory(InodeId /*id*/) override {
     if (loop_.get_time() < directory_move_time_) {
       co_await sleep_until(directory_move_time_);
@@ -236,6 +239,7 @@ class SimulatedMount : public MountFrontend,
   bool is_serving_ = false;
   bool is_paused_ = false;
   bool is_replacing_daemon_ = false;
+  DirectoryLocator* locator_ = nullptr;
   bool blocks_next_revocation_ = false;
   TimePoint directory_move_time_;
   std::vector<InodeId> deferred_drops_;  // Until resume_filesystem().

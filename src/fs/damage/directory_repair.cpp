@@ -32,9 +32,7 @@ class DirectoryRebuilder {
   // Adds the entries that it keeps to the counter, which has those of all other directories.
   // Returns false, and changes nothing, if an entry needs another count.
   Task<Result<bool>> rebuild_under_locks(bool is_last_count) {
-    // Moves the pending names to their buckets.
-    const LockGuard names_guard = CO_TRY(
-        co_await volume_.lock(LockType::kPendingNames, id_.number, LockMode::kProtectedRead));
+    const LockGuard names_guard = CO_TRY(co_await services_.pending_names.exclude_names(id_));
     directory_.guard =
         CO_TRY(co_await volume_.lock(LockType::kDirectoryIndex, id_.number, LockMode::kExclusive));
     const InodeFields fields = CO_TRY(co_await services_.inodes.read_fields(id_));

@@ -89,8 +89,7 @@ class NameRecovery {
     // This also waits for the pending names of failed nodes.
     CO_TRY(co_await services_.resolver.lock_for_listing(id, /*cookie=*/0));
     FrozenDirectory directory;
-    directory.names_guard =
-        CO_TRY(co_await volume_.lock(LockType::kPendingNames, id.number, LockMode::kProtectedRead));
+    directory.names_guard = CO_TRY(co_await services_.pending_names.exclude_names(id));
     directory.locked = CO_TRY(co_await services_.directories.lock(id, LockMode::kExclusive));
     // The release makes the kernel forget absent names and listings.
     volume_.locks.release_when_idle(make_lock_name(LockType::kDirectoryIndex, id.number));
@@ -337,6 +336,11 @@ Task<Result<uint32_t>> count_unproven_links(const NamespaceServices& services, I
   if (const Result<InodeId> parent = co_await services.inodes.identify_inode(earlier->last_parent);
       parent && *parent != id) {
     parents.insert(*parent);
+  }
+  std::vector<LockGuard> names_guards;
+  for (const InodeId parent : parents) {
+    LockGuard guard = CO_TRY(co_await services.pending_names.exclude_names(parent));
+    names_guards.push_back(std::move(guard));
   }
   std::vector<LockedDirectory> directories;
   uint32_t name_count = 0;

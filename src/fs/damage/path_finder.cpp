@@ -9,7 +9,7 @@ Task<Result<BucketEntry>> find_entry_of_inode(const NamespaceServices& services,
                                               RecordNumber directory, RecordNumber number) {
   const InodeId id = CO_TRY(co_await services.inodes.identify_inode(directory));
   const LockedDirectory locked =
-      CO_TRY(co_await services.directories.lock(id, LockMode::kProtectedRead));
+      CO_TRY(co_await services.resolver.lock_for_listing(id, /*cookie=*/0));
   Result<BucketEntry> found = make_error(ENOENT);
   const std::function<bool(const Bucket&)> search_bucket = [&](const Bucket& bucket) {
     for (const BucketEntry& entry : bucket.get_entries()) {
@@ -28,7 +28,7 @@ Task<Result<InodeId>> resolve_path(const NamespaceServices& services, std::strin
   for (const std::filesystem::path& component : std::filesystem::path(path).relative_path()) {
     const uint64_t hash = hash_name(component.native(), services.volume.superblock);
     const LockedDirectory directory =
-        CO_TRY(co_await services.directories.lock(id, LockMode::kProtectedRead));
+        CO_TRY(co_await services.resolver.lock_for_listing(id, /*cookie=*/0));
     if (directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
     }

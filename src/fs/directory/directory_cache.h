@@ -10,9 +10,6 @@ namespace rollfs {
 
 class Directory : public Serializable {
  public:
-  // After a new name, this many lookups in a shared directory take their bucket in EX.
-  static constexpr uint8_t kCreationCredit = 4;
-
   Directory(Volume& volume, BlockPool& blocks, InodeId id, RecordNumber index_record,
             SectorPtr sector, DirectoryIndexRecord record);
 
@@ -34,9 +31,7 @@ class Directory : public Serializable {
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
   TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
   bool has_persistent_candidate = false;           // The last one of ScratchPredictor.
-  // While positive, a lookup expects a create to follow it.
-  uint8_t creation_credit = 0;
-  uint8_t name_lock_count = 0;  // See NameExclusion.
+  uint8_t name_lock_count = 0;                     // See NameExclusion.
   uint16_t contention_score = 0;
   // When this node last obtained the index lock, changed an entry or ended sharing.
   TimePoint stable_since;

@@ -13,11 +13,14 @@ constexpr size_t kMaxQueueFollowerCount = 64;
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(Volume& volume, InodeCache& inodes, ReferenceTable& references,
-                                   DirectoryCache& directories)
+                                   DirectoryCache& directories, PendingNames& pending_names,
+                                   NameResolver& resolver)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
       directories_(directories),
+      pending_names_(pending_names),
+      resolver_(resolver),
       followers_(volume.get_loop()),
       queue_followers_(volume.get_loop()) {
   volume.set_hooks(LockType::kDirectoryName, *this);
@@ -153,12 +156,16 @@ Task<Result<DirectoryLocation>> DirectoryWatcher::locate_directory(InodeId id,
   if (fields.link_count == 0 || !S_ISDIR(fields.mode)) {
     co_return make_error(ENOENT);
   }
-  const LockedDirectory parent =
-      CO_TRY(co_await directories_.lock(fields.parent, LockMode::kProtectedRead));
-  const bool is_unchanged = CO_TRY(co_await has_entry(parent, likely_name, id));
+  if (const BucketEntry* entry = pending_names_.find_by_inode(fields.parent, id)) {
+    co_return DirectoryLocation{fields.parent, entry->name};
+  }
+  const bool is_unchanged = CO_TRY(co_await has_entry(fields.parent, likely_name, id));
   if (is_unchanged) {
     co_return DirectoryLocation{fields.parent, std::move(likely_name)};
   }
+  count_probe("fs.parent_scanned");
+  const LockedDirectory parent =
+      CO_TRY(co_await resolver_.lock_for_listing(fields.parent, /*cookie=*/0));
   std::string name;
   const std::function<bool(const Bucket&)> search_bucket = [&](const Bucket& bucket) {
     const auto found = std::ranges::find(bucket.get_entries(), id, &BucketEntry::inode);
@@ -174,14 +181,15 @@ Task<Result<DirectoryLocation>> DirectoryWatcher::locate_directory(InodeId id,
   co_return DirectoryLocation{fields.parent, std::move(name)};
 }
 
-Task<Result<bool>> DirectoryWatcher::has_entry(const LockedDirectory& parent, std::string_view name,
-                                               InodeId id) {
+Task<Result<bool>> DirectoryWatcher::has_entry(InodeId parent, std::string_view name, InodeId id) {
   if (name.empty()) {
     co_return false;
   }
   const uint64_t hash = hash_name(name, volume_.superblock);
+  const LockedDirectory directory =
+      CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
   const LockedBucket bucket =
-      CO_TRY(co_await directories_.lock_bucket(parent, hash, LockMode::kProtectedRead));
+      CO_TRY(co_await directories_.lock_bucket(directory, hash, LockMode::kProtectedRead));
   const BucketEntry* entry = bucket->find(hash, name);
   co_return entry != nullptr && entry->inode == id;
 }

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "fs/directory/directory_cache.h"
+#include "fs/directory/name_resolver.h"
 
 namespace rollfs {
 
@@ -15,7 +15,8 @@ namespace rollfs {
 class DirectoryWatcher : private LockHooks, private DirectoryLocator {
  public:
   DirectoryWatcher(Volume& volume, InodeCache& inodes, ReferenceTable& references,
-                   DirectoryCache& directories);
+                   DirectoryCache& directories, PendingNames& pending_names,
+                   NameResolver& resolver);
 
   using SubdirectoryGuards = std::vector<std::shared_ptr<LockGuard>>;
 
@@ -46,12 +47,14 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   void spawn_follower(InodeId id, std::shared_ptr<void> pin);
   Task<> follow_queued_directories();
   void keep_name_guard(InodeId id, LockGuard guard);
-  Task<Result<bool>> has_entry(const LockedDirectory& parent, std::string_view name, InodeId id);
+  Task<Result<bool>> has_entry(InodeId parent, std::string_view name, InodeId id);
 
   Volume& volume_;
   InodeCache& inodes_;
   ReferenceTable& references_;
   DirectoryCache& directories_;
+  PendingNames& pending_names_;
+  NameResolver& resolver_;
   std::multiset<RecordNumber> requested_names_;  // By lock_name().
   std::map<InodeId, std::weak_ptr<LockGuard>> frozen_parents_;
   std::deque<std::pair<InodeId, std::shared_ptr<void>>> queued_directories_;  // With their pins.

@@ -36,7 +36,8 @@ NameExclusion::RequiredLock& NameExclusion::require_lock(LockName name, LockMode
 bool NameExclusion::excludes_other_nodes(LockName name) const {
   if (const auto lock = std::ranges::find(locks_, name, &RequiredLock::name);
       lock != locks_.end() && lock->guard) {
-    return lock->guard.get_value() == LockValue{};
+    return lock->guard.get_mode() != LockMode::kConcurrentWrite &&
+           lock->guard.get_value() == LockValue{};
   }
   const LockGuard guard = names_->volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
   return guard && guard.get_value() == LockValue{};
@@ -106,12 +107,17 @@ bool NameExclusion::check_directory(const Directory& directory) {
 }
 
 bool NameExclusion::predict_creation(const Directory& directory) {
-  if (!names_->is_enabled() || names_->creation_credit_ == 0 ||
-      !names_->sharing_.has_scratch_files(directory)) {
+  if (!directory.get_fields().is_shared || !names_->is_enabled() || names_->creation_credit_ == 0) {
     return false;
   }
+  LockManager& locks = names_->volume_.locks;
+  const LockName name = make_directory_lock_name(directory);
+  if (names_->sharing_.has_scratch_files(directory)) {
+    locks.prefetch(name, LockMode::kConcurrentWrite);
+  } else if (!locks.acquire_if_cached(name, LockMode::kConcurrentWrite)) {
+    return false;  // This node has added no name since the last listing.
+  }
   --names_->creation_credit_;
-  names_->volume_.locks.prefetch(make_directory_lock_name(directory), LockMode::kConcurrentWrite);
   return true;
 }
 

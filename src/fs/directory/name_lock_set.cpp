@@ -15,6 +15,10 @@ std::optional<BucketEntry> copy_entry(const Bucket& bucket, const LockedName& na
   return entry == nullptr ? std::nullopt : std::optional(*entry);
 }
 
+LockMode get_bucket_mode(const LockedName& name) {
+  return name.proposal ? LockMode::kProtectedRead : LockMode::kExclusive;
+}
+
 }  // namespace
 
 Task<Result<>> NameLockSet::lock(std::span<LockedName> names) {
@@ -54,7 +58,7 @@ Task<Result<>> NameLockSet::lock_times() {
 Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
   std::set<RecordNumber> named_directories;
   for (LockedName& name : names) {
-    const bool is_current = CO_TRY(co_await read_entry(name));
+    const bool is_current = CO_TRY(co_await read_entry(name, names.front()));
     if (!is_current) {
       co_return false;
     }
@@ -90,17 +94,55 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
   for (LockedName& name : names) {
     name.directory_rules = CO_TRY(co_await read_directory_rules(services_, *name.directory));
   }
-  CO_TRY(co_await lock_inodes(names));
+  // Only the inode lock keeps a pending name from being removed.
+  Result<> result = co_await lock_inodes(names);
+  if (is_pending_entry_stale(names.front())) {
+    co_return false;
+  }
+  CO_TRY(std::move(result));
+  if (const std::optional<NameProposal> proposal = names.back().proposal) {
+    CO_TRY(co_await services_.pending_names.add_capacity(*proposal));
+  }
   co_return true;
 }
 
+bool NameLockSet::is_pending_entry_stale(const LockedName& name) const {
+  const BucketEntry* entry = services_.pending_names.find(name.parent, name.hash, name.name);
+  return name.is_pending && (entry == nullptr || *entry != name.entry);
+}
+
+bool NameLockSet::confirm_pending_names(std::span<const LockedName> names) {
+  if (const LockedName& name = names.front(); name.is_pending && name.entry) {
+    guards_.pending_name = services_.pending_names.try_lock_name(name.parent, *name.entry);
+  }
+  const std::optional<NameProposal>& proposal = names.back().proposal;
+  return (!names.front().is_pending || guards_.pending_name) &&
+         (!proposal || services_.pending_names.can_add(*proposal));
+}
+
+// Other nodes look a renamed directory up at once, which would move its name to the bucket.
+void NameLockSet::propose_name(LockedName& name, const LockedName& first,
+                               const LockedDirectory& directory) {
+  const NameProposal proposal{name.name};
+  const bool becomes_pending = name.may_become_pending && !name.entry && first.entry &&
+                               !first.is_directory() &&
+                               services_.pending_names.should_add(directory, proposal);
+  name.proposal = becomes_pending ? std::optional(proposal) : std::nullopt;
+}
+
 // Returns false if the entry is already stale, or if the set must yield the index lock.
-Task<Result<bool>> NameLockSet::read_entry(LockedName& name) {
-  {
+Task<Result<bool>> NameLockSet::read_entry(LockedName& name, const LockedName& first) {
+  const BucketEntry* pending = services_.pending_names.find(name.parent, name.hash, name.name);
+  name.is_pending = name.may_stay_pending && pending != nullptr;
+  if (name.is_pending) {
+    name.entry = *pending;
+  } else {
     const LockedDirectory directory =
         CO_TRY(co_await services_.directories.lock(name.parent, LockMode::kProtectedRead));
+    name.entry.reset();
+    propose_name(name, first, directory);
     const LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
-        directory, name.hash, LockMode::kExclusive, retry_count_));
+        directory, name.hash, get_bucket_mode(name), retry_count_));
     if (!bucket.bucket) {
       co_return false;
     }
@@ -194,20 +236,31 @@ Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool m
 Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
   std::map<RecordNumber, const LockedName*> names_by_bucket;
   for (LockedName& name : names) {
+    name.bucket = nullptr;
+    if (name.is_pending) {
+      continue;
+    }
     const Extent range =
         CO_TRY(co_await DirectoryCache::find_bucket(*name.directory, get_hash_key(name.hash)));
+    propose_name(name, names.front(), *name.directory);
+    if (names_by_bucket.contains(range.value)) {
+      name.proposal.reset();  // The other name needs the bucket in EX.
+    }
     names_by_bucket[range.value] = &name;
     name.bucket = &guards_.buckets[range.value];
   }
   for (const auto& [number, name] : names_by_bucket) {
     LockedBucket bucket = CO_TRY(co_await services_.sharing.lock_bucket_or_yield(
-        *name->directory, name->hash, LockMode::kExclusive, retry_count_));
+        *name->directory, name->hash, get_bucket_mode(*name), retry_count_));
     if (!bucket.bucket) {
       co_return false;
     }
     guards_.buckets[number] = std::move(bucket);
   }
   for (LockedName& name : names) {
+    if (name.is_pending) {
+      continue;
+    }
     const bool was_directory = name.is_directory();
     const std::optional<BucketEntry> previous =
         std::exchange(name.entry, copy_entry(**name.bucket, name));
@@ -222,7 +275,11 @@ Task<Result<bool>> NameLockSet::lock_buckets(std::span<LockedName> names) {
 bool NameLockSet::exclude_pending_names(std::span<LockedName> names) {
   bool are_excluded = true;
   for (const LockedName& name : names) {
-    if (!name.entry) {
+    if (name.proposal && name.entry) {
+      are_excluded = false;  // The name has appeared, so its bucket is needed in EX.
+    } else if (name.proposal) {
+      are_excluded &= exclusion_.check_pending_name(**name.directory, name.hash);
+    } else if (!name.entry) {
       are_excluded &= exclusion_.check_new_name(**name.directory, name.hash);
     } else if (name.removed_directory != nullptr) {
       are_excluded &= exclusion_.check_directory(**name.removed_directory);

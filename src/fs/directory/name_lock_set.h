@@ -15,10 +15,17 @@ struct LockedName {
   std::string_view name;
   // The operation removes the file of this name, so a directory there must be locked and empty.
   bool is_removed = false;
+  // The operation can remove the name while it is pending on this node.
+  bool may_stay_pending = false;
+  // The operation can add the name as a pending one of the file that the first name refers to.
+  bool may_become_pending = false;
 
   // Set by NameLockSet::lock(). The pointers are into the set.
   uint64_t hash = 0;
   std::optional<BucketEntry> entry;
+  bool is_pending = false;  // `entry` was pending on this node, and `bucket` is null.
+  // Set if the name is absent and is to become pending. `bucket` is then locked only in PR.
+  std::optional<NameProposal> proposal;
   AccessRules directory_rules;
   LockedDirectory* directory = nullptr;
   LockedBucket* bucket = nullptr;
@@ -42,6 +49,9 @@ class NameLockSet {
   Task<Result<>> lock(std::span<LockedName> names);
   // Follows the last check of the operation: see DirectoryTimes::lock_for_persistent_change().
   Task<Result<>> lock_times();
+  // Follows the last suspension before the change. Returns false if a name can no longer stay or
+  // become pending. The operation then starts again without pending names.
+  bool confirm_pending_names(std::span<const LockedName> names);
   void unlock() {
     guards_ = {};
     subdirectory_guards_.clear();
@@ -55,11 +65,14 @@ class NameLockSet {
     std::map<RecordNumber, LockedDirectory> directories;
     std::map<RecordNumber, LockedBucket> buckets;
     std::map<RecordNumber, LockedInode> inodes;
+    PendingNameGuards pending_name;
   };
 
   Task<Result<bool>> try_lock(std::span<LockedName> names);
   Task<Result<>> lock_subdirectories(std::span<LockedName> names, LockMode mode);
-  Task<Result<bool>> read_entry(LockedName& name);
+  Task<Result<bool>> read_entry(LockedName& name, const LockedName& first);
+  void propose_name(LockedName& name, const LockedName& first, const LockedDirectory& directory);
+  [[nodiscard]] bool is_pending_entry_stale(const LockedName& name) const;
   void record_directory_change();
   Task<Result<>> check_ancestry(std::span<LockedName> names);
   Task<Result<bool>> is_within(InodeId id, InodeId ancestor);

@@ -146,9 +146,9 @@ Task<Result<Entry>> NameResolver::resolve_locked_entry(LockedEntry locked) {
 // Fails with ENOENT if the name does not exist.
 Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_view name,
                                                    uint64_t hash, bool accepts_pending_name) {
-  if (const std::optional<InodeId> id = pending_names_.find(parent, hash, name);
-      id && accepts_pending_name) {
-    co_return LockedEntry{.pending_inode = id};
+  if (const BucketEntry* entry = pending_names_.find(parent, hash, name);
+      entry != nullptr && accepts_pending_name) {
+    co_return LockedEntry{.pending_entry = *entry};
   }
   NameExclusion exclusion(pending_names_);
   for (uint32_t retry_count = 0;; ++retry_count) {
@@ -158,20 +158,14 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
     const Extent range =
         CO_TRY(co_await DirectoryCache::find_bucket(locked.directory, get_hash_key(hash)));
     // All nodes may read an existing name, such as that of a subdirectory.
-    const bool is_unknown = !buckets_.guess_inode(range.value, hash, name);
-    const bool expects_insertion = apply_hint(volume_, is_unknown && directory.creation_credit > 0);
     const bool expects_create =
-        retry_count == 0 &&
-        (expects_insertion || (is_unknown && exclusion.predict_creation(directory)));
+        retry_count == 0 && apply_hint(volume_, !buckets_.guess_inode(range.value, hash, name)) &&
+        exclusion.predict_creation(directory);
     if (!expects_create || exclusion.check_name(directory, hash, kProbablyExclusive)) {
       locked.bucket = CO_TRY(co_await sharing_.lock_bucket_or_yield(
-          locked.directory, hash,
-          expects_insertion ? LockMode::kExclusive : LockMode::kProtectedRead, retry_count));
+          locked.directory, hash, LockMode::kProtectedRead, retry_count));
       if (!locked.bucket.bucket) {
         continue;
-      }
-      if (directory.creation_credit > 0) {
-        --directory.creation_credit;
       }
       locked.entry = locked.bucket->find(hash, name);
       if (locked.entry != nullptr) {
@@ -180,7 +174,7 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
       if (exclusion.check_name(directory, hash, LockMode::kProtectedRead)) {
         co_return make_error(ENOENT);
       }
-    } else if (!expects_insertion && !buckets_.is_current(range.value)) {
+    } else if (!buckets_.is_current(range.value)) {
       volume_.locks.prefetch(make_lock_name(LockType::kBucket, range.value),
                              LockMode::kProtectedRead);
     }
@@ -193,21 +187,19 @@ Task<Result<LockedEntry>> NameResolver::lock_entry(InodeId parent, std::string_v
     if (const std::optional<NameValue> value = exclusion.find_value(parent, name);
         value && accepts_pending_name) {
       volume_.locks.release_when_idle(make_lock_name(LockType::kName, make_name_key(parent, hash)));
-      locked.pending_inode = co_await pending_names_.verify_value(*value);
-      if (locked.pending_inode) {
-        co_return locked;
+      if (const std::optional<InodeId> id = co_await pending_names_.verify_value(*value)) {
+        // No value names a directory, and the other file types need no distinction.
+        co_return LockedEntry{.pending_entry = BucketEntry{.inode = *id, .file_type = S_IFREG}};
       }
     }
   }
 }
 
 NameResolver::FoundEntry NameResolver::copy_entry(const LockedEntry& locked) {
-  if (locked.pending_inode) {
-    return {.id = *locked.pending_inode, .file_type = S_IFREG};
-  }
-  FoundEntry found{.id = locked.entry->inode,
-                   .file_type = locked.entry->file_type,
-                   .bucket = locked.bucket->get_number()};
+  const BucketEntry& entry = locked.pending_entry ? *locked.pending_entry : *locked.entry;
+  FoundEntry found{.id = entry.inode,
+                   .file_type = entry.file_type,
+                   .bucket = locked.pending_entry ? 0 : locked.bucket->get_number()};
   if (S_ISDIR(found.file_type)) {
     // A renamer holds this lock while it waits for the bucket, so a lookup must not wait for it.
     const LockName lock_name = make_lock_name(LockType::kDirectoryName, found.id.number);

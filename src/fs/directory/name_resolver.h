@@ -15,8 +15,9 @@ Result<uint64_t> check_and_hash_name(std::string_view name, const Superblock& su
 struct LockedEntry {
   LockedDirectory directory;
   LockedBucket bucket;
-  const BucketEntry* entry = nullptr;    // Null if the name is not in the bucket.
-  std::optional<InodeId> pending_inode;  // Set if the name is pending, which no bucket lock covers.
+  const BucketEntry* entry = nullptr;  // Null if the name is not in the bucket.
+  // Set if the name is pending, which no bucket lock covers.
+  std::optional<BucketEntry> pending_entry;
 
   void unlock() { *this = {}; }
 };

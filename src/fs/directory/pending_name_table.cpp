@@ -7,6 +7,10 @@ auto find_name(auto& names, NameKey key) {
   return std::ranges::find(names, key, [](const PendingName& name) { return make_name_key(name); });
 }
 
+size_t get_encoded_size(const PendingName& name) {
+  return get_encoded_pending_name_size(name.entry.name, name.entry.file_type);
+}
+
 Task<Result<>> read_record(const Volume& volume, RecordNumber number, AbandonedRecord& record) {
   SectorPtr sector = CO_TRY(co_await volume.load_record(number));
   record.names = CO_TRY(decode_pending_names(sector->get_content(), volume.superblock));
@@ -23,8 +27,8 @@ void PendingNameTable::Record::serialize() {
 }
 
 const PendingName* PendingNameTable::find(NameKey key) const {
-  const auto found = records_by_key_.find(key);
-  return found == records_by_key_.end() ? nullptr : &*find_name(found->second->names, key);
+  const auto found = locations_.find(key);
+  return found == locations_.end() ? nullptr : &*find_name(found->second.record->names, key);
 }
 
 std::vector<NameKey> PendingNameTable::list_keys(std::optional<RecordNumber> parent) const {
@@ -39,9 +43,12 @@ std::vector<NameKey> PendingNameTable::list_keys(std::optional<RecordNumber> par
   return keys;
 }
 
-PendingNameTable::Record* PendingNameTable::find_record_for(std::string_view name) {
-  const size_t max_size =
-      volume_.superblock.get_payload_capacity() - get_encoded_pending_name_size(name);
+bool PendingNameTable::is_half_full() const {
+  return encoded_size_ >= kMaxRecordCount * volume_.superblock.get_payload_capacity() / 2;
+}
+
+PendingNameTable::Record* PendingNameTable::find_record_for(size_t encoded_size) {
+  const size_t max_size = volume_.superblock.get_payload_capacity() - encoded_size;
   const auto found = std::ranges::find_if(
       records_, [max_size](const Record& record) { return record.encoded_size <= max_size; });
   return found == records_.end() ? nullptr : &*found;
@@ -55,25 +62,27 @@ void PendingNameTable::add_record(RecordClaim claim) {
 }
 
 void PendingNameTable::append_name(Record& record, PendingName name) {
-  records_by_key_[make_name_key(name)] = &record;
-  record.encoded_size += get_encoded_pending_name_size(name.entry.name);
+  locations_[make_name_key(name)] = {&record, volume_.get_loop().get_time()};
+  record.encoded_size += get_encoded_size(name);
+  encoded_size_ += get_encoded_size(name);
   record.names.push_back(std::move(name));
 }
 
 void PendingNameTable::insert(PendingName name) {
-  Record* record = find_record_for(name.entry.name);
-  CHECK(record != nullptr && !records_by_key_.contains(make_name_key(name)));
+  Record* record = find_record_for(get_encoded_size(name));
+  CHECK(record != nullptr && !locations_.contains(make_name_key(name)));
   append_name(*record, std::move(name));
   volume_.log.mark_dirty(*record);
 }
 
 bool PendingNameTable::erase(NameKey key) {
-  Record& record = *records_by_key_.at(key);
-  records_by_key_.erase(key);
+  Record& record = *locations_.at(key).record;
+  locations_.erase(key);
   const auto name = find_name(record.names, key);
   const bool is_stored = std::cmp_less(name - record.names.begin(), record.stored_count);
   record.stored_count -= is_stored ? 1 : 0;
-  record.encoded_size -= get_encoded_pending_name_size(name->entry.name);
+  record.encoded_size -= get_encoded_size(*name);
+  encoded_size_ -= get_encoded_size(*name);
   record.names.erase(name);
   volume_.log.mark_dirty(record);
   return is_stored;

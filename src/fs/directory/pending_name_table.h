@@ -29,10 +29,16 @@ class PendingNameTable {
   // Returns the keys of the names in `parent`, or of all names.
   [[nodiscard]] std::vector<NameKey> list_keys(std::optional<RecordNumber> parent = {}) const;
 
-  [[nodiscard]] size_t get_name_count() const { return records_by_key_.size(); }
+  // Requires that the name exists. For an adopted name, it is the time of the adoption.
+  [[nodiscard]] TimePoint get_addition_time(NameKey key) const {
+    return locations_.at(key).addition_time;
+  }
 
-  [[nodiscard]] bool has_capacity_for(std::string_view name) {
-    return find_record_for(name) != nullptr;
+  [[nodiscard]] size_t get_name_count() const { return locations_.size(); }
+  [[nodiscard]] bool is_half_full() const;
+
+  [[nodiscard]] bool has_capacity_for(size_t encoded_size) {
+    return find_record_for(encoded_size) != nullptr;
   }
   [[nodiscard]] bool can_grow() const { return records_.size() < kMaxRecordCount; }
   void add_record(RecordClaim claim);
@@ -63,7 +69,12 @@ class PendingNameTable {
     size_t encoded_size = 0;
   };
 
-  Record* find_record_for(std::string_view name);
+  struct Location {
+    Record* record = nullptr;
+    TimePoint addition_time;
+  };
+
+  Record* find_record_for(size_t encoded_size);
   void append_name(Record& record, PendingName name);
   void free_record(TablePosition position, const SectorPtr& sector);
   void update_header();
@@ -72,7 +83,8 @@ class PendingNameTable {
   SlotTable& table_;
   SpaceManager& space_;
   std::list<Record> records_;
-  boost::unordered_flat_map<NameKey, Record*> records_by_key_;
+  boost::unordered_flat_map<NameKey, Location> locations_;
+  size_t encoded_size_ = 0;  // Of all names.
 };
 
 }  // namespace rollfs

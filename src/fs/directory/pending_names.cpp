@@ -24,9 +24,18 @@ Task<> flag_ancestors_and_notify(Volume& volume, InodeCache& inodes, std::vector
   finished->notify_all();
 }
 
+void log_insertion_failure(const Error& error) {
+  log_warning("cannot add a pending name to its directory, retrying: {}", error.to_string());
+}
+
 constexpr Duration kRetryInterval = 250ms;
 // A directory is busy while the mean interval between its removals is shorter.
 constexpr Duration kBusyInterval = 15ms;
+// A name enters its bucket at the first age, or at the second while its file is open on this node.
+// An open file is usually unlinked or renamed next, and under an overload that call is late.
+constexpr Duration kMaxClosedFileAge = 1s;
+constexpr Duration kMaxOpenFileAge = 40s;
+constexpr Duration kInsertionInterval = 100ms;
 
 }  // namespace
 
@@ -62,12 +71,19 @@ void PendingNames::claim_spare_records() {
   }
 }
 
-std::optional<InodeId> PendingNames::find(InodeId parent, uint64_t hash,
-                                          std::string_view name) const {
+const BucketEntry* PendingNames::find(InodeId parent, uint64_t hash, std::string_view name) const {
   const PendingName* found = table_.find(make_name_key(parent, hash));
-  return found != nullptr && found->parent == parent && found->entry.name == name
-             ? std::optional(found->entry.inode)
-             : std::nullopt;
+  return found != nullptr && found->parent == parent && found->entry.name == name ? &found->entry
+                                                                                  : nullptr;
+}
+
+const BucketEntry* PendingNames::find_by_inode(InodeId parent, InodeId inode) const {
+  for (const NameKey key : table_.list_keys(parent.number)) {
+    if (const BucketEntry& entry = table_.find(key)->entry; entry.inode == inode) {
+      return &entry;
+    }
+  }
+  return nullptr;
 }
 
 Task<std::optional<InodeId>> PendingNames::verify_value(NameValue value) {
@@ -84,33 +100,80 @@ Task<std::optional<InodeId>> PendingNames::verify_value(NameValue value) {
   co_return value.inode;
 }
 
-bool PendingNames::accepts_name(std::string_view name) {
-  return can_add(name) || (is_enabled() && volume_.get_loop().get_time() >= next_claim_time_ &&
-                           (table_.can_grow() || table_.has_capacity_for(name)));
+bool PendingNames::is_permitted(NameProposal proposal) const {
+  return is_enabled() && ((proposal.is_new_file && S_ISREG(proposal.file_type)) ||
+                          volume_.has_feature(kGeneralPendingNameFeature));
 }
 
-bool PendingNames::can_add(std::string_view name) {
-  return is_enabled() && table_.has_capacity_for(name) && has_unused_spare_record();
+// The index lock in EX covers the bucket, so a pending name would save nothing.
+bool PendingNames::should_add(const LockedDirectory& directory, NameProposal proposal) {
+  return directory->get_fields().is_shared && apply_hint(volume_, !directory.is_exclusive()) &&
+         accepts_name(proposal);
 }
 
-Task<Result<>> PendingNames::add_capacity(std::string_view name) {
-  if (can_add(name) || !accepts_name(name)) {
+bool PendingNames::accepts_name(NameProposal proposal) {
+  return can_add(proposal) ||
+         (is_permitted(proposal) && volume_.get_loop().get_time() >= next_claim_time_ &&
+          (table_.can_grow() || table_.has_capacity_for(proposal.get_encoded_size())));
+}
+
+bool PendingNames::can_add(NameProposal proposal) {
+  return is_permitted(proposal) && table_.has_capacity_for(proposal.get_encoded_size()) &&
+         has_unused_spare_record();
+}
+
+Task<Result<>> PendingNames::add_capacity(NameProposal proposal) {
+  if (can_add(proposal) || !accepts_name(proposal)) {
     return Result<>();
   }
-  return and_then(space_.claim_record(), [this, name](RecordClaim claim) {
-    if (is_enabled() && !table_.has_capacity_for(name)) {
-      table_.add_record(std::move(claim));
-    } else if (is_enabled()) {
-      spare_records_.push_back(std::move(claim));
+  return then(space_.claim_record(), [=, this](Result<RecordClaim>&& claim) -> Task<Result<>> {
+    if (!claim && claim.error().code != ENOSPC) {
+      return Failure(claim.error());
     }
-    return add_capacity(name);
+    if (!claim) {
+      handle_recall();
+    } else if (is_enabled() && !table_.has_capacity_for(proposal.get_encoded_size())) {
+      table_.add_record(std::move(*claim));
+    } else if (is_enabled()) {
+      spare_records_.push_back(std::move(*claim));
+    }
+    return add_capacity(proposal);
   });
 }
 
-void PendingNames::add(PendingName name) {
+void PendingNames::add(Directory& directory, BucketEntry entry) {
   count_probe("fs.pending_name_added");
-  table_.insert(std::move(name));
+  CHECK(directory.get_fields().is_shared);
+  table_.insert({directory.get_id(), std::move(entry)});
   creation_credit_ = kCreationCredit;
+  directory.name_lock_count = 0;
+  sharing_.record_change(directory);
+  start_background_insertion();
+}
+
+// A PR guard leaves an owner in that state, and its value sends each reader to the inode lock.
+PendingNameGuards PendingNames::try_lock_name(InodeId parent, const BucketEntry& entry) const {
+  if (const BucketEntry* found = find(parent, entry.hash, entry.name);
+      found == nullptr || *found != entry) {
+    return {};
+  }
+  const LockName name = make_lock_name(LockType::kName, make_name_key(parent, entry.hash));
+  PendingNameGuards guards{
+      volume_.locks.acquire_if_cached(make_lock_name(LockType::kPendingNames, parent.number),
+                                      LockMode::kConcurrentWrite),
+      volume_.locks.acquire_if_cached(name, LockMode::kExclusive)};
+  if (!guards.name_guard) {
+    LockGuard guard = volume_.locks.acquire_if_cached(name, LockMode::kProtectedRead);
+    if (guard && guard.get_value() != LockValue{}) {
+      guards.name_guard = std::move(guard);
+    }
+  }
+  return guards;
+}
+
+void PendingNames::remove(const Directory& directory, uint64_t hash) {
+  remove_name(make_name_key(directory.get_id(), hash));
+  sharing_.record_change(directory);
 }
 
 Task<Result<>> PendingNames::commit_change(InodeId parent, bool is_removal) {
@@ -177,19 +240,20 @@ Task<Result<>> PendingNames::release_name(NameKey key, LockMode granted_mode, Lo
   co_return {};
 }
 
-// The node that asks for the name probably opens the file.
+// The node that asks for the name probably opens the file. It needs a directory in its bucket, to
+// cache the name.
 Task<Result<bool>> PendingNames::try_retain_ownership(NameKey key, LockValue& value) {
   const PendingName* name = table_.find(key);
   const std::shared_ptr<Inode> inode =
       name != nullptr ? inodes_.find(name->entry.inode.number) : nullptr;
-  if (!inode) {
+  if (!inode || inode->is_directory()) {
     co_return false;
   }
   const InodeId id = inode->get_id();
   for (const LockType type : {LockType::kOpen, LockType::kInode}) {
     volume_.locks.try_downconvert(make_lock_name(type, id.number), LockMode::kProtectedRead);
   }
-  if (!inode->is_committed()) {  // The transaction that creates the inode has the name.
+  if (!inode->is_committed()) {  // The transaction that adds the name changes the inode.
     CO_TRY(co_await volume_.log.commit());
   }
   name = table_.find(key);
@@ -231,12 +295,17 @@ Task<Result<>> PendingNames::insert_name(NameKey key) {
     const Reservation reservation = CO_TRY(co_await space_.reserve(0, SpacePriority::kReclaim));
     if (const PendingName* current = table_.find(key); current != nullptr && *current == name) {
       count_probe("fs.pending_name_inserted");
+      const bool reuses_bucket = bucket->has_local_change();
       bucket->put(entry);
       if (directory.is_exclusive()) {
         directory->invalidate_bucket_values();
       }
       sharing_.score_change(directory, *bucket, entry.hash);
       remove_name(key);
+      // The next user of the bucket is probably another node, which then needs no callback.
+      if (bucket.guard && apply_hint(volume_, !reuses_bucket)) {
+        volume_.locks.release_when_idle(make_lock_name(LockType::kBucket, bucket->get_number()));
+      }
     }
   }
   co_return {};
@@ -268,17 +337,39 @@ Task<Result<>> PendingNames::insert_names(std::vector<NameKey> keys) {
 Task<> PendingNames::insert_with_retries(std::vector<NameKey> keys) {
   for (Result<> result = co_await insert_names(keys); !result;
        result = co_await insert_names(keys)) {
-    log_warning("cannot add a pending name to its directory, retrying: {}",
-                result.error().to_string());
+    log_insertion_failure(result.error());
     co_await sleep_for(volume_.get_loop(), kRetryInterval);
   }
 }
 
-// A lost node has probably read the bucket.
-void PendingNames::start_insertion(InodeId parent, uint64_t hash) {
-  if (const NameKey key = make_name_key(parent, hash);
-      table_.find(key) != nullptr && !volume_.view->has_unreachable_node()) {
-    tasks_.spawn(insert_with_retries({key}));
+void PendingNames::start_background_insertion() {
+  if (background_inserter_.get_task_count() == 0) {
+    background_inserter_.spawn(run_background_insertion());
+  } else if (table_.is_half_full()) {
+    insertion_wakeup_.notify_all();
+  }
+}
+
+bool PendingNames::is_due(NameKey key) const {
+  const Duration age = volume_.get_loop().get_time() - table_.get_addition_time(key);
+  return age >= kMaxOpenFileAge ||
+         (apply_hint(volume_, age >= kMaxClosedFileAge || table_.is_half_full()) &&
+          volume_.kernel_cache.get_open_counts(table_.find(key)->entry.inode).total == 0);
+}
+
+Task<> PendingNames::run_background_insertion() {
+  while (has_names()) {
+    co_await insertion_wakeup_.wait_until(volume_.get_loop().get_time() + kInsertionInterval);
+    const BackgroundGate::Permit permit = volume_.background_gate.try_acquire_permit();
+    if (!permit || volume_.view->has_unreachable_node()) {  // It has probably read the buckets.
+      continue;
+    }
+    std::vector<NameKey> keys = table_.list_keys();
+    std::erase_if(keys, [this](NameKey key) { return !is_due(key); });
+    if (const Result<> result = co_await insert_names(std::move(keys)); !result) {
+      log_insertion_failure(result.error());
+      co_await sleep_for(volume_.get_loop(), kRetryInterval);
+    }
   }
 }
 
@@ -307,11 +398,7 @@ Task<Result<>> PendingNames::adopt_names(SlotTable& source) {
   claim_spare_records();
   source.serialize_all();
   CO_TRY(co_await source.flush_header());  // Opens the AdoptionBarrier of each node.
-  for (const AbandonedRecord& record : records) {
-    for (const PendingName& name : record.names) {
-      start_insertion(name.parent, name.entry.hash);
-    }
-  }
+  start_background_insertion();
   co_return {};
 }
 
@@ -332,6 +419,13 @@ Task<> PendingNames::flag_abandoned_files(const SlotTable& source) {
   }
 }
 
+Task<Result<LockGuard>> PendingNames::exclude_names(InodeId parent) {
+  LockGuard guard = CO_TRY(
+      co_await volume_.lock(LockType::kPendingNames, parent.number, LockMode::kProtectedRead));
+  CO_TRY(co_await insert_names(table_.list_keys(parent.number)));
+  co_return guard;
+}
+
 Task<Result<>> PendingNames::insert_all_names() {
   while (!table_.list_keys().empty()) {
     CO_TRY(co_await insert_names(table_.list_keys()));
@@ -340,8 +434,15 @@ Task<Result<>> PendingNames::insert_all_names() {
   co_return {};
 }
 
+Task<Result<>> PendingNames::prepare_rollback() {
+  CO_TRY(co_await barrier_.wait_until_open());
+  co_return co_await insert_all_names();
+}
+
 Task<Result<>> PendingNames::stop() {
   CO_TRY(co_await insert_all_names());
+  insertion_wakeup_.notify_all();
+  co_await background_inserter_.join();
   volume_.log.start_commit();
   co_await tasks_.join();
   co_return {};

@@ -19,30 +19,30 @@ struct NewName : LockedEntry {
   uint64_t hash = 0;
   NameExclusion exclusion;
   bool is_scratch_file = false;
-  bool is_pending = false;  // The name stays out of its bucket, which is locked only in PR.
+  // Set if the name stays out of its bucket, which is then locked only in PR.
+  std::optional<NameProposal> proposal;
 };
 
 // A subdirectory changes the link count in the index, which needs its lock in EX.
 Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId parent,
-                                    std::string_view name, const NewFile& file) {
+                                    NameProposal proposal, const NewFile& file) {
+  const std::string_view name = proposal.name;
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
   NewName locked{{}, name, hash, NameExclusion(services.pending_names)};
-  const bool expects_pending_name = services.scratch.predict_pending_name(file);
   for (uint32_t retry_count = 0;; ++retry_count) {
     locked.unlock();
     locked.directory = CO_TRY(co_await (
         S_ISDIR(file.mode) ? services.directories.lock(parent, LockMode::kExclusive)
-                           : services.sharing.lock_for_update(parent, expects_pending_name)));
+                           : services.sharing.lock_for_update(parent, file.is_opened_for_update)));
     if (locked.directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
     }
     locked.is_scratch_file = services.scratch.predict_scratch_file(locked.directory, file);
-    locked.is_pending =
-        S_ISREG(file.mode) && !locked.directory.is_exclusive() &&
-        apply_hint(services.volume, locked.is_scratch_file || expects_pending_name) &&
-        services.pending_names.accepts_name(name);
+    locked.proposal = services.pending_names.should_add(locked.directory, proposal)
+                          ? std::optional(proposal)
+                          : std::nullopt;
     locked.bucket = CO_TRY(co_await services.sharing.lock_bucket_or_yield(
-        locked.directory, hash, locked.is_pending ? LockMode::kProtectedRead : LockMode::kExclusive,
+        locked.directory, hash, locked.proposal ? LockMode::kProtectedRead : LockMode::kExclusive,
         retry_count));
     if (!locked.bucket.bucket) {
       continue;
@@ -51,8 +51,8 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
     if (locked.entry != nullptr) {
       co_return locked;
     }
-    if (!(locked.is_pending ? locked.exclusion.check_pending_name(*locked.directory, hash)
-                            : locked.exclusion.check_new_name(*locked.directory, hash))) {
+    if (!(locked.proposal ? locked.exclusion.check_pending_name(*locked.directory, hash)
+                          : locked.exclusion.check_new_name(*locked.directory, hash))) {
       locked.unlock();
       CO_TRY(co_await locked.exclusion.acquire_locks());
     } else if (locked.bucket->has_capacity_for(name)) {
@@ -64,18 +64,29 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
   }
 }
 
+Task<Result<>> add_pending_capacity(const NamespaceServices& services, const NewName& new_name) {
+  return new_name.proposal ? services.pending_names.add_capacity(*new_name.proposal) : Result<>();
+}
+
+// Follows the last suspension. If it returns true, the operation starts again.
+bool is_pending_name_refused(const NamespaceServices& services, const NewName& new_name) {
+  if (!new_name.proposal || services.pending_names.can_add(*new_name.proposal)) {
+    return false;
+  }
+  count_probe("fs.pending_name_refused");
+  return true;
+}
+
 // Returns the time of the change if other nodes may see it late.
 std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName& new_name,
                                      const Inode& inode) {
   BucketEntry entry{new_name.hash, std::string(new_name.name), inode.get_id(),
                     inode.get_fields().mode & S_IFMT};
-  if (new_name.is_pending) {
-    services.pending_names.add({new_name.directory->get_id(), std::move(entry)});
-    new_name.directory->creation_credit = new_name.directory->name_lock_count = 0;
+  if (new_name.proposal) {
+    services.pending_names.add(*new_name.directory, std::move(entry));
   } else {
     new_name.bucket->put(std::move(entry));
     services.sharing.score_change(new_name.directory, *new_name.bucket, new_name.hash);
-    new_name.directory->creation_credit = Directory::kCreationCredit;
   }
   return services.times.record_change(new_name.directory, new_name.is_scratch_file);
 }
@@ -219,17 +230,14 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (is_directory && new_name.directory->get_fields().subdirectory_count >= kMaxLinkCount) {
     co_return make_error(EMLINK);
   }
-  if (new_name.is_pending) {
-    CO_TRY(co_await services.pending_names.add_capacity(new_name.name));
-  }
+  CO_TRY(co_await add_pending_capacity(services, new_name));
   NewInode prepared = CO_TRY(co_await prepare_inode(services, is_directory));
   if (!new_name.is_scratch_file) {
     CO_TRY(co_await services.times.lock_for_persistent_change(new_name.directory));
   }
   Reservation reservation =
       CO_TRY(co_await services.space.reserve(S_ISLNK(file.mode) ? 1 : 0, priority));
-  if (new_name.is_pending && !services.pending_names.can_add(new_name.name)) {
-    count_probe("fs.pending_name_refused");
+  if (is_pending_name_refused(services, new_name)) {
     co_return std::nullopt;
   }
 
@@ -264,7 +272,7 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
   if (defers_commit) {
     services.deferred_creations.start_commit(*inode);
   } else {
-    CO_TRY(co_await (new_name.is_pending
+    CO_TRY(co_await (new_name.proposal
                          ? services.pending_names.commit_change(parent, /*is_removal=*/false)
                          : services.volume.log.commit()));
   }
@@ -272,6 +280,118 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
                   .was_created = true,
                   .is_commit_pending = defers_commit};
+}
+
+// Returns nothing if the name can no longer be pending.
+Task<Result<std::optional<Entry>>> try_link_file(const NamespaceServices& services, InodeId id,
+                                                 InodeId parent, std::string_view name,
+                                                 const NameCheck& check, ChangeReceipt* receipt,
+                                                 const AccessCheck& check_source) {
+  InodeReference reference = CO_TRY(co_await services.references.acquire(id));
+  if (services.orphans.is_temporary_file(id)) {
+    // Writes the cached data now, so that the bucket is not locked meanwhile.
+    CO_TRY(co_await services.files.lock_with_exact_extents(id));
+  }
+  const NewFile existing_file;
+  DirectoryFlagger flagger(services);
+  std::optional<NewName> locked_name;
+  LockedInode inode;
+  AccessRules rules;
+  do {
+    inode = {};
+    locked_name.reset();
+    CO_TRY(co_await flagger.flag_directories());
+    locked_name.emplace(CO_TRY(co_await lock_new_name(services, parent, {name}, existing_file)));
+    if (locked_name->entry != nullptr) {
+      co_return make_error(EEXIST);
+    }
+    CO_TRY(co_await add_pending_capacity(services, *locked_name));
+    rules = CO_TRY(co_await read_directory_rules(services, locked_name->directory));
+    CO_TRY(run_name_check(check, rules, nullptr));
+    // The log has the data of a temporary file before its name.
+    inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
+    flagger.add_name(*inode, parent, /*keeps_old_name=*/true);
+  } while (flagger.has_pending_directories());
+  NewName& new_name = *locked_name;
+  CO_TRY(co_await run_access_check(services.volume, *inode, check_source));
+  if (inode->is_directory()) {
+    co_return make_error(EPERM);
+  }
+  if (const uint32_t link_count = inode->get_fields().link_count;
+      (link_count == 0 && !services.orphans.is_linkable(*inode)) || link_count >= kMaxLinkCount) {
+    co_return make_error(link_count == 0 ? ENOENT : EMLINK);
+  }
+  CO_TRY(services.losses.check_publication(*inode));
+  ProjectChange project = CO_TRY(
+      co_await prepare_project_change(services.quotas, *inode, std::nullopt, rules.project_id));
+  CO_TRY(co_await services.times.lock_for_persistent_change(new_name.directory));
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
+  if (is_pending_name_refused(services, new_name)) {
+    co_return std::nullopt;
+  }
+
+  record_logged_change(services.volume, receipt, id);
+  InodeFields& fields = inode->modify_fields();
+  inode->protect_data();
+  if (fields.link_count++ == 0) {
+    services.orphans.cancel_reclaim(*inode);
+  }
+  fields.change_time = services.volume.get_timestamp();
+  fields.last_parent = parent.number;
+  apply_project_change(*inode, std::move(project));
+  insert_name(services, new_name, *inode);
+  reservation = {};
+  CO_TRY(co_await services.volume.log.commit());
+  reference.pass_to_caller();
+  co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
+}
+
+// Returns false, and changes nothing, if a pending name can no longer be removed as such.
+Task<Result<bool>> unlink_locked_name(const NamespaceServices& services, LockedEntry locked,
+                                      std::string_view name, uint64_t hash, const NameCheck& check,
+                                      ChangeReceipt* receipt) {
+  const InodeId parent = locked.directory->get_id();
+  const AccessRules rules = CO_TRY(co_await read_directory_rules(services, locked.directory));
+  const InodeId id = locked.pending_entry ? locked.pending_entry->inode : locked.entry->inode;
+  Result<LockedInode> inode = co_await services.lock_listed_inode(id);
+  if (!inode && inode.error().code != kErrorCorrupt) {
+    co_return Failure(inode.error());
+  }
+  CO_TRY(run_name_check(check, rules, inode ? inode->inode.get() : nullptr));
+  const bool is_scratch_file = services.scratch.take_scratch_file(id, *locked.directory, hash);
+  if (!is_scratch_file) {
+    CO_TRY(co_await services.times.lock_for_persistent_change(locked.directory));
+  }
+  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+
+  PendingNameGuards guards;
+  if (locked.pending_entry) {
+    // The unlink of a scratch file must not wait for an insertion, which a lost node can block.
+    guards = services.pending_names.try_lock_name(parent, *locked.pending_entry);
+    const BucketEntry* entry = services.pending_names.find(parent, hash, name);
+    if (entry == nullptr || entry->inode != id || (!guards && !is_scratch_file)) {
+      count_probe("fs.pending_name_moved_during_unlink");
+      co_return false;
+    }
+    services.pending_names.remove(*locked.directory, hash);
+  } else {
+    locked.bucket->erase(hash, name);
+    services.sharing.score_change(locked.directory, *locked.bucket, hash);
+    services.buckets.release(std::move(locked.bucket));
+  }
+  record_logged_change(services.volume, receipt);
+  services.times.record_change(locked.directory, is_scratch_file);
+  if (inode) {
+    services.orphans.drop_link(**inode, services.volume.get_timestamp());
+  } else {
+    log_warning("unlinked a damaged file, whose space only a repair can free: {}",
+                inode.error().to_string());
+  }
+  reservation = {};
+  CO_TRY(co_await (locked.pending_entry
+                       ? services.pending_names.commit_change(parent, /*is_removal=*/true)
+                       : services.volume.log.commit()));
+  co_return true;
 }
 
 }  // namespace
@@ -315,7 +435,8 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
   while (true) {
-    NewName locked = CO_TRY(co_await lock_new_name(services, parent, name, file));
+    NewName locked = CO_TRY(co_await lock_new_name(
+        services, parent, {name, file.mode & S_IFMT, /*is_new_file=*/true}, file));
     if (locked.entry != nullptr && file.is_exclusive) {
       CO_TRY(co_await services.deferred_creations.wait_for_commits());
       co_return make_error(EEXIST);
@@ -378,109 +499,30 @@ Task<Result<PreparedWhiteout>> prepare_whiteout(const NamespaceServices& service
 Task<Result<Entry>> link_file(const NamespaceServices& services, InodeId id, InodeId parent,
                               std::string_view name, NameCheck check, ChangeReceipt* receipt,
                               AccessCheck check_source) {
-  InodeReference reference = CO_TRY(co_await services.references.acquire(id));
-  if (services.orphans.is_temporary_file(id)) {
-    // Writes the cached data now, so that the bucket is not locked meanwhile.
-    CO_TRY(co_await services.files.lock_with_exact_extents(id));
-  }
-  const NewFile existing_file;
-  DirectoryFlagger flagger(services);
-  std::optional<NewName> locked_name;
-  LockedInode inode;
-  AccessRules rules;
-  do {
-    inode = {};
-    locked_name.reset();
-    CO_TRY(co_await flagger.flag_directories());
-    locked_name.emplace(CO_TRY(co_await lock_new_name(services, parent, name, existing_file)));
-    if (locked_name->entry != nullptr) {
-      co_return make_error(EEXIST);
+  while (true) {
+    const std::optional<Entry> entry =
+        CO_TRY(co_await try_link_file(services, id, parent, name, check, receipt, check_source));
+    if (entry) {
+      co_return *entry;
     }
-    rules = CO_TRY(co_await read_directory_rules(services, locked_name->directory));
-    CO_TRY(run_name_check(check, rules, nullptr));
-    // The log has the data of a temporary file before its name.
-    inode = CO_TRY(co_await services.files.lock_with_exact_extents(id));
-    flagger.add_name(*inode, parent, /*keeps_old_name=*/true);
-  } while (flagger.has_pending_directories());
-  NewName& new_name = *locked_name;
-  CO_TRY(co_await run_access_check(services.volume, *inode, check_source));
-  if (inode->is_directory()) {
-    co_return make_error(EPERM);
   }
-  if (const uint32_t link_count = inode->get_fields().link_count;
-      (link_count == 0 && !services.orphans.is_linkable(*inode)) || link_count >= kMaxLinkCount) {
-    co_return make_error(link_count == 0 ? ENOENT : EMLINK);
-  }
-  CO_TRY(services.losses.check_publication(*inode));
-  ProjectChange project = CO_TRY(
-      co_await prepare_project_change(services.quotas, *inode, std::nullopt, rules.project_id));
-  CO_TRY(co_await services.times.lock_for_persistent_change(new_name.directory));
-  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kGrowth));
-
-  record_logged_change(services.volume, receipt, id);
-  InodeFields& fields = inode->modify_fields();
-  inode->protect_data();
-  if (fields.link_count++ == 0) {
-    services.orphans.cancel_reclaim(*inode);
-  }
-  fields.change_time = services.volume.get_timestamp();
-  fields.last_parent = parent.number;
-  apply_project_change(*inode, std::move(project));
-  insert_name(services, new_name, *inode);
-  reservation = {};
-  CO_TRY(co_await services.volume.log.commit());
-  reference.pass_to_caller();
-  co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
 
 Task<Result<>> unlink_file(const NamespaceServices& services, InodeId parent, std::string_view name,
                            NameCheck check, ChangeReceipt* receipt) {
   const uint64_t hash = CO_TRY(check_and_hash_name(name, services.volume.superblock));
-  const auto find_pending_inode = [&] { return services.pending_names.find(parent, hash, name); };
-  LockedEntry locked{.pending_inode = find_pending_inode()};
-  if (locked.pending_inode) {
+  if (const BucketEntry* entry = services.pending_names.find(parent, hash, name);
+      entry != nullptr && !S_ISDIR(entry->file_type)) {
+    LockedEntry locked{.pending_entry = *entry};
     locked.directory = CO_TRY(co_await services.sharing.lock_for_update(parent));
-  } else {
-    locked = CO_TRY(co_await lock_listed_file(services, parent, name, hash));
+    const bool is_unlinked = CO_TRY(
+        co_await unlink_locked_name(services, std::move(locked), name, hash, check, receipt));
+    if (is_unlinked) {
+      co_return {};
+    }
   }
-  const AccessRules rules = CO_TRY(co_await read_directory_rules(services, locked.directory));
-  const InodeId id = locked.pending_inode ? *locked.pending_inode : locked.entry->inode;
-  Result<LockedInode> inode = co_await services.lock_listed_inode(id);
-  if (!inode && inode.error().code != kErrorCorrupt) {
-    co_return Failure(inode.error());
-  }
-  CO_TRY(run_name_check(check, rules, inode ? inode->inode.get() : nullptr));
-  const bool is_scratch_file = services.scratch.take_scratch_file(id, *locked.directory, hash);
-  if (!is_scratch_file) {
-    CO_TRY(co_await services.times.lock_for_persistent_change(locked.directory));
-  }
-  Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
-
-  if (!locked.pending_inode) {
-    locked.bucket->erase(hash, name);
-    services.sharing.score_change(locked.directory, *locked.bucket, hash);
-    services.buckets.release(std::move(locked.bucket));
-  } else if (find_pending_inode() == id) {
-    services.pending_names.remove(parent, hash);
-  } else {
-    count_probe("fs.pending_name_moved_during_unlink");
-    reservation = {};
-    inode = LockedInode();
-    locked.unlock();
-    co_return co_await unlink_file(services, parent, name, check, receipt);
-  }
-  record_logged_change(services.volume, receipt);
-  services.times.record_change(locked.directory, is_scratch_file);
-  if (inode) {
-    services.orphans.drop_link(**inode, services.volume.get_timestamp());
-  } else {
-    log_warning("unlinked a damaged file, whose space only a repair can free: {}",
-                inode.error().to_string());
-  }
-  reservation = {};
-  CO_TRY(co_await (locked.pending_inode
-                       ? services.pending_names.commit_change(parent, /*is_removal=*/true)
-                       : services.volume.log.commit()));
+  LockedEntry locked = CO_TRY(co_await lock_listed_file(services, parent, name, hash));
+  CO_TRY(co_await unlink_locked_name(services, std::move(locked), name, hash, check, receipt));
   co_return {};
 }
 

@@ -1,6 +1,7 @@
 #include "fs/operations/rename_operations.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "fs/directory/name_lock_set.h"
 #include "fs/operations/lost_descendants.h"
 #include "fs/quota/project_rules.h"
@@ -33,16 +34,23 @@ Task<Result<ProjectChange>> prepare_move(const NamespaceServices& services,
 // Makes `name` refer to `inode`, or to nothing if that is null.
 void assign_name(const NamespaceServices& services, const LockedName& name, Inode* inode) {
   const LockedDirectory& parent = *name.directory;
-  Bucket& bucket = **name.bucket;
   if (name.is_directory()) {
     --parent->modify_fields().subdirectory_count;
   }
-  if (inode == nullptr) {
-    bucket.erase(name.hash, name.name);
+  if (name.is_pending) {
+    CHECK(inode == nullptr);
+    services.pending_names.remove(*parent, name.hash);
+  } else if (inode == nullptr) {
+    (*name.bucket)->erase(name.hash, name.name);
   } else {
     InodeFields& fields = inode->modify_fields();
     fields.change_time = services.volume.get_timestamp();
-    bucket.put({name.hash, std::string(name.name), inode->get_id(), fields.mode & S_IFMT});
+    BucketEntry entry{name.hash, std::string(name.name), inode->get_id(), fields.mode & S_IFMT};
+    if (name.proposal) {
+      services.pending_names.add(*parent, std::move(entry));
+    } else {
+      (*name.bucket)->put(std::move(entry));
+    }
     if (inode->is_directory()) {
       fields.parent = name.parent;
       ++parent->modify_fields().subdirectory_count;
@@ -51,7 +59,9 @@ void assign_name(const NamespaceServices& services, const LockedName& name, Inod
     }
   }
   services.times.record_change(parent, /*is_scratch_file=*/false);
-  services.sharing.score_change(parent, bucket, name.hash);
+  if (!name.is_pending && !name.proposal) {
+    services.sharing.score_change(parent, **name.bucket, name.hash);
+  }
 }
 
 // Removes the link of the file that `name` referred to when it was locked.
@@ -112,11 +122,12 @@ Result<> check_rename(const LockedName& source, const LockedName& target, Rename
   return {};
 }
 
-}  // namespace
+// These two return false, and change nothing, if NameLockSet::confirm_pending_names() does.
 
-Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target,
-                                      ChangeReceipt* receipt) {
-  LockedName name{target.parent, target.name, /*is_removed=*/true};
+Task<Result<bool>> try_remove_directory(const NamespaceServices& services,
+                                        const ParentAndName& target, ChangeReceipt* receipt,
+                                        bool uses_pending_names) {
+  LockedName name{target.parent, target.name, /*is_removed=*/true, uses_pending_names};
   NameLockSet locks(services);
   CO_TRY(co_await locks.lock({&name, 1}));
   if (!name.is_directory()) {
@@ -127,41 +138,26 @@ Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentA
   CO_TRY(check_entry(name, target.expected_inodes));
   CO_TRY(co_await locks.lock_times());
   Reservation reservation = CO_TRY(co_await services.space.reserve(0, SpacePriority::kRemoval));
+  if (!locks.confirm_pending_names({&name, 1})) {
+    co_return false;
+  }
   record_logged_change(services.volume, receipt);
   assign_name(services, name, nullptr);
   drop_old_link(services, name);
   reservation = {};
-  co_return co_await services.volume.log.commit();
-}
-
-Task<Result<bool>> move_to_directory_project(const NamespaceServices& services, InodeId id,
-                                             InodeId parent, std::string name) {
-  if (const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
-      fields.link_count != 1 || !fields.has_removed_link ||
-      fields.project_id == CO_TRY(co_await services.inodes.read_fields(parent)).project_id) {
-    co_return false;
-  }
-  LockedName locked{parent, name};
-  NameLockSet locks(services);
-  CO_TRY(co_await locks.lock({&locked, 1}));
-  if (!locked.entry || locked.entry->inode != id || locked.is_damaged()) {
-    co_return false;
-  }
-  Inode& inode = **locked.inode;
-  ProjectChange change = CO_TRY(co_await prepare_project_change(
-      services.quotas, inode, inode.get_fields().project_id, locked.directory_rules.project_id));
-  if (change.project_id == inode.get_fields().project_id) {
-    co_return false;
-  }
-  CO_TRY(co_await services.space.wait_for_admission(SpacePriority::kReclaim));
-  apply_project_change(inode, std::move(change));
+  CO_TRY(co_await services.volume.log.commit());
   co_return true;
 }
 
-Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
-                            ParentAndName target, RenameMode mode, ChangeReceipt* receipt) {
+Task<Result<bool>> try_rename_entry(const NamespaceServices& services, const ParentAndName& source,
+                                    const ParentAndName& target, RenameMode mode,
+                                    ChangeReceipt* receipt, bool uses_pending_names) {
   std::array names = {LockedName{source.parent, source.name},
                       LockedName{target.parent, target.name, mode != RenameMode::kExchange}};
+  names.front().may_stay_pending =
+      uses_pending_names && mode != RenameMode::kExchange && source.whiteout == nullptr;
+  // The insertion of a pending name may use the reserve of a full volume.
+  names.back().may_become_pending = uses_pending_names && !services.space.is_short_of_space();
   const auto& [from, to] = names;
   NameLockSet locks(services);
   std::set<InodeId> checked_directories;
@@ -195,7 +191,8 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
     expectation = check_entry(to, target.expected_inodes);
   }
   if (from.inode == to.inode) {
-    co_return expectation;  // POSIX: two links of one file stay as they are.
+    CO_TRY(std::move(expectation));
+    co_return true;  // POSIX: two links of one file stay as they are.
   }
   // Both checks run in any case, because the kernel repeats a call only once.
   Result<uint32_t> target_permission = check_name(to, target.check);
@@ -235,6 +232,9 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
                                           !services.volume.snapshots.epochs.empty());
     const Reservation reservation = CO_TRY(co_await services.space.reserve(
         0, uses_space ? SpacePriority::kGrowth : SpacePriority::kRemoval));
+    if (!locks.confirm_pending_names(names)) {
+      co_return false;
+    }
     record_logged_change(services.volume, receipt);
     (*from.inode)->protect_data();
     if (mode == RenameMode::kExchange) {
@@ -257,17 +257,61 @@ Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName sou
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
   CO_TRY(co_await services.volume.log.commit());
-  if (!to.entry) {
-    (*to.directory)->creation_credit = Directory::kCreationCredit;
-    // Where nodes publish files, the next name in this bucket is probably that of another node.
-    if (!reuses_bucket) {
-      services.buckets.release(std::move(*to.bucket));
-    }
+  // Where nodes publish files, the next name in this bucket is probably that of another node.
+  if (!to.entry && !to.proposal && !reuses_bucket) {
+    services.buckets.release(std::move(*to.bucket));
   }
   locks.unlock();
   whiteout.reset();
   co_await services.watcher.wait_for_other_nodes(moved_directories);
+  co_return true;
+}
+
+Task<Result<>> run_with_fallback(std::function<Task<Result<bool>>(bool)> try_operation) {
+  const bool is_complete = CO_TRY(co_await try_operation(/*uses_pending_names=*/true));
+  if (!is_complete) {
+    count_probe("fs.pending_name_abandoned");
+    CO_TRY(co_await try_operation(/*uses_pending_names=*/false));
+  }
   co_return {};
+}
+
+}  // namespace
+
+Task<Result<>> remove_empty_directory(const NamespaceServices& services, ParentAndName target,
+                                      ChangeReceipt* receipt) {
+  co_return co_await run_with_fallback(
+      std::bind_front(try_remove_directory, std::cref(services), std::cref(target), receipt));
+}
+
+Task<Result<bool>> move_to_directory_project(const NamespaceServices& services, InodeId id,
+                                             InodeId parent, std::string name) {
+  if (const InodeFields fields = CO_TRY(co_await services.inodes.read_fields(id));
+      fields.link_count != 1 || !fields.has_removed_link ||
+      fields.project_id == CO_TRY(co_await services.inodes.read_fields(parent)).project_id) {
+    co_return false;
+  }
+  LockedName locked{parent, name};
+  NameLockSet locks(services);
+  CO_TRY(co_await locks.lock({&locked, 1}));
+  if (!locked.entry || locked.entry->inode != id || locked.is_damaged()) {
+    co_return false;
+  }
+  Inode& inode = **locked.inode;
+  ProjectChange change = CO_TRY(co_await prepare_project_change(
+      services.quotas, inode, inode.get_fields().project_id, locked.directory_rules.project_id));
+  if (change.project_id == inode.get_fields().project_id) {
+    co_return false;
+  }
+  CO_TRY(co_await services.space.wait_for_admission(SpacePriority::kReclaim));
+  apply_project_change(inode, std::move(change));
+  co_return true;
+}
+
+Task<Result<>> rename_entry(const NamespaceServices& services, ParentAndName source,
+                            ParentAndName target, RenameMode mode, ChangeReceipt* receipt) {
+  co_return co_await run_with_fallback(std::bind_front(
+      try_rename_entry, std::cref(services), std::cref(source), std::cref(target), mode, receipt));
 }
 
 }  // namespace rollfs

@@ -67,22 +67,22 @@ Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id,
-                                                                bool expects_pending_name) {
+                                                                bool may_be_scratch_file) {
   if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
       !cached || !cached->get_fields().is_shared) {
-    return lock_unless_shared(id, expects_pending_name);
+    return lock_unless_shared(id, may_be_scratch_file);
   }
   return and_then(directories_.lock(id, LockMode::kProtectedRead),
                   [=, this](LockedDirectory directory) -> Task<Result<LockedDirectory>> {
                     if (directory->get_fields().is_shared) {
                       return directory;
                     }
-                    return lock_unless_shared(id, expects_pending_name);
+                    return lock_unless_shared(id, may_be_scratch_file);
                   });
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id,
-                                                                   bool expects_pending_name) {
+                                                                   bool may_be_scratch_file) {
   Result<LockedDirectory> locked;
   // A queued EX request is withdrawn from time to time, because a writer ahead of it may have
   // started sharing. Then all the others proceed at once in PR, instead of one after the other.
@@ -106,7 +106,7 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id,
   const DirectoryIndexFields& fields = directory->get_fields();
   if (!fields.is_shared && !fields.is_removed && fields.last_writer != volume_.slot) {
     // Sharing is an optimization, so a full volume must not fail the operation.
-    if (Result<> result = co_await record_writer(directory, expects_pending_name);
+    if (Result<> result = co_await record_writer(directory, may_be_scratch_file);
         !result && result.error().code != ENOSPC) {
       co_return Failure(result.error());
     }
@@ -164,17 +164,17 @@ void DirectorySharing::score_wait(const LockedDirectory& directory, const Locked
 }
 
 Task<Result<>> DirectorySharing::record_writer(const LockedDirectory& directory,
-                                               bool expects_pending_name) {
+                                               bool may_be_scratch_file) {
   const DirectoryIndexFields& fields = directory->get_fields();
   const bool is_recent =
       volume_.get_timestamp().seconds - fields.change_time.seconds <= kWriterChangeWindowSeconds;
   const uint16_t change_count =
-      (is_recent ? fields.writer_change_count + 1 : 0) + (expects_pending_name ? 1 : 0);
+      (is_recent ? fields.writer_change_count + 1 : 0) + (may_be_scratch_file ? 1 : 0);
   if (apply_hint(volume_,
                  is_recent && directory.guard.get_conflicting_mode() == LockMode::kExclusive)) {
     CO_TRY(co_await start_sharing(directory));
-    co_return co_await (expects_pending_name ? Result<>()
-                                             : splitter_.split_for_queued_writers(directory));
+    co_return co_await (may_be_scratch_file ? Result<>()
+                                            : splitter_.split_for_queued_writers(directory));
   }
   if (apply_hint(volume_, change_count >= kWriterChangesToShare)) {
     co_return co_await start_sharing(directory);
@@ -231,8 +231,12 @@ void DirectorySharing::score_change(const LockedDirectory& directory, const Buck
   if (!directory.is_exclusive()) {
     start_early_split(*directory, splitter_.score_change(*directory, bucket, name_hash));
   }
-  if (directory->get_fields().is_shared) {
-    last_change_times_[directory->get_id()] = volume_.get_loop().get_time();
+  record_change(*directory);
+}
+
+void DirectorySharing::record_change(const Directory& directory) {
+  if (directory.get_fields().is_shared) {
+    last_change_times_[directory.get_id()] = volume_.get_loop().get_time();
     if (idle_checker_.get_task_count() == 0) {
       idle_checker_.spawn(run_idle_checks());
     }

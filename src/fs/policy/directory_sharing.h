@@ -14,8 +14,8 @@ class DirectorySharing {
                    DirectoryTimes& times);
 
   // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
-  // With `expects_pending_name`, sharing starts sooner and splits no bucket.
-  Task<Result<LockedDirectory>> lock_for_update(InodeId id, bool expects_pending_name = false);
+  // With `may_be_scratch_file`, sharing starts sooner and splits no bucket.
+  Task<Result<LockedDirectory>> lock_for_update(InodeId id, bool may_be_scratch_file = false);
   // Returns no bucket if the wait for it delays another node's request for the index lock. The
   // operation then releases its locks, and starts again with a higher `retry_count`.
   Task<Result<LockedBucket>> lock_bucket_or_yield(const LockedDirectory& directory,
@@ -27,6 +27,8 @@ class DirectorySharing {
                                         std::vector<RecordClaim>* spare_records = nullptr);
   // Call it in the step that changes the entry `name_hash` of `bucket`. May start a split.
   void score_change(const LockedDirectory& directory, const Bucket& bucket, uint64_t name_hash);
+  // The same for a change of a pending name.
+  void record_change(const Directory& directory);
   // True if `directory` is shared, and some node has recently used a scratch file there.
   bool has_scratch_files(const Directory& directory) {
     return directory.get_fields().is_shared && times_.may_have_scratch_files(directory);
@@ -42,13 +44,13 @@ class DirectorySharing {
 
  private:
   Task<Result<LockGuard>> elect_maintainer(InodeId id);
-  Task<Result<LockedDirectory>> lock_unless_shared(InodeId id, bool expects_pending_name);
+  Task<Result<LockedDirectory>> lock_unless_shared(InodeId id, bool may_be_scratch_file);
   Task<Result<LockedBucket>> acquire_or_yield(const LockedDirectory& directory, uint64_t name_hash,
                                               uint32_t retry_count,
                                               Task<Result<LockedBucket>> acquisition);
   void score_wait(const LockedDirectory& directory, const LockedBucket& bucket, uint64_t name_hash,
                   Duration wait_time);
-  Task<Result<>> record_writer(const LockedDirectory& directory, bool expects_pending_name);
+  Task<Result<>> record_writer(const LockedDirectory& directory, bool may_be_scratch_file);
   Task<Result<>> start_sharing(const LockedDirectory& directory);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
   [[nodiscard]] bool is_idle(const Directory& directory) const;

@@ -24,17 +24,9 @@ Task<> log_failure(Task<Result<>> confirmation) {
 }  // namespace
 
 ScratchPredictor::ScratchPredictor(Volume& volume, DirectoryCache& directories,
-                                   DirectoryTimes& times, PendingNames& pending_names)
-    : volume_(volume),
-      directories_(directories),
-      times_(times),
-      pending_names_(pending_names),
-      tasks_(volume.get_loop()) {
+                                   DirectoryTimes& times)
+    : volume_(volume), directories_(directories), times_(times), tasks_(volume.get_loop()) {
   tasks_.spawn(run_expiry());
-}
-
-bool ScratchPredictor::predict_pending_name(const NewFile& file) const {
-  return can_be_scratch_file(file) && !was_last_candidate_persistent_;
 }
 
 // In a shared directory a wrong prediction shows on other nodes, so it needs evidence.
@@ -65,7 +57,7 @@ bool ScratchPredictor::take_scratch_file(InodeId id, Directory& parent, uint64_t
     return false;
   }
   candidates_.erase(found);
-  parent.has_persistent_candidate = was_last_candidate_persistent_ = false;
+  parent.has_persistent_candidate = false;
   return true;
 }
 
@@ -74,11 +66,10 @@ Task<Result<>> ScratchPredictor::confirm_name(InodeId id) {
     co_return {};
   }
   Candidate& candidate = candidates_.at(id.number);
-  candidate.is_persistent = was_last_candidate_persistent_ = true;
+  candidate.is_persistent = true;
   if (const std::shared_ptr<Directory> parent = directories_.find(candidate.parent.number)) {
     parent->has_persistent_candidate = true;
   }
-  pending_names_.start_insertion(candidate.parent, candidate.name_hash);
   volume_.log.start_commit();
   const Result<> result = co_await publish_late_time(id);
   if (is_candidate(id)) {

@@ -2,7 +2,7 @@
 // Such a change waits for the periodic commit, and its time reaches other nodes late.
 #pragma once
 
-#include "fs/directory/pending_names.h"
+#include "fs/directory/directory_times.h"
 #include "runtime/continuation.h"
 
 namespace rollfs {
@@ -15,11 +15,8 @@ class ScratchPredictor {
   // An unused file then counts as persistent too. Exceeds the longest stall.
   static constexpr Duration kMaxCandidateAge = 40s;
 
-  ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times,
-                   PendingNames& pending_names);
+  ScratchPredictor(Volume& volume, DirectoryCache& directories, DirectoryTimes& times);
 
-  // Needs no evidence from the directory, since a wrong result only costs time.
-  [[nodiscard]] bool predict_pending_name(const NewFile& file) const;
   bool predict_scratch_file(const LockedDirectory& directory, const NewFile& file);
   // `late_time` is the result of DirectoryTimes::record_change().
   void record_creation(InodeId id, const NewFile& file, InodeId parent, uint64_t name_hash,
@@ -59,9 +56,7 @@ class ScratchPredictor {
   Volume& volume_;
   DirectoryCache& directories_;
   DirectoryTimes& times_;
-  PendingNames& pending_names_;
   boost::unordered_flat_map<RecordNumber, Candidate> candidates_;
-  bool was_last_candidate_persistent_ = false;  // In any directory.
   WaitQueue candidate_added_;
   TaskScope tasks_;
 };

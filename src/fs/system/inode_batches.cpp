@@ -14,7 +14,7 @@ Task<Result<>> skip_if_freed_or_damaged(std::string_view action, uint64_t number
   co_return !result && result.error().code == ESTALE ? Result<>() : result;
 }
 
-// A name that becomes pending after the first batch is that of a new file.
+// A name that becomes pending after the first batch is newer than the start of the listing.
 Task<Result<EntryBatch>> read_entry_batch(const NamespaceServices& services, InodeId directory,
                                           uint64_t first_key, size_t min_count) {
   const LockedDirectory locked = CO_TRY(co_await services.resolver.lock_for_listing(
