@@ -13,7 +13,9 @@ An asynchronous read has no blocked call that shows its buffer. So all writable 
 their buffers, and uses AIO or has an io_uring whose `SqHead` differs from its `CqTail`. After a crash of the daemon, one scan reports a possible loss for each
 file that such a process maps, or one that has read from storage and has an `O_DIRECT` descriptor.
 
-**Still open:** the scans need an inspectable caller that still has the descriptor of the source. The data is not saved across a crash, and the `EIO` also hits
+Those counters were [no proof](hidden_ring_read_into_mapping_lost.md), and are no longer used.
+
+**Still open:** the data is not saved across a crash, and the `EIO` also hits
 reads into other memory.
 
 **Cost:** Up to 64 MiB are compared each second for as long as their files are open with `O_RDWR`, not for 60 s. Beyond that size, the node scans all processes
@@ -22,7 +24,7 @@ every 3 s, and keeps up to twice the pages (from the code).
 **Test:** `regressions/mapping/slow_read_into_mapping_lost.py` and `write_back_releases_pinned_pages.py`, and
 `slow_ring_read_into_mapping_lost.py` and `daemon_crash_loses_mapped_read.py`.
 
-**Expected failures:** `known_issues/data/uninspectable_slow_read_is_lost.py`, `slow_read_of_closed_source_is_lost.py` and `crash_fails_slow_mapped_read.py`.
+**Expected failure:** `known_issues/data/crash_fails_slow_mapped_read.py`.
 
 **An upgrade from 1.2.1:** `known_issues/upgrade/upgrade_fails_slow_mapped_read.py` gets `EIO`. The loss was not silent, whether the pages were dropped just before the
 upgrade, 8 s before it or after it (one run each).

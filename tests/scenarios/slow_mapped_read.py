@@ -41,6 +41,10 @@ def write_back_other_file(cluster: Cluster, mountpoint: str) -> None:
     """Makes `mountpoint` drop the pages of the target, and exceed its limit of watched pages."""
     os.stat(cluster.get_path(0, "target"))
     time.sleep(RELEASE_AGE)
+    write_back_large_mapping(cluster, mountpoint)
+
+
+def write_back_large_mapping(cluster: Cluster, mountpoint: str) -> None:
     with open(f"{mountpoint}/other", "w+b") as file:
         file.truncate(WRITE_BACK_SIZE)
         with mmap.mmap(file.fileno(), 0) as mapping:

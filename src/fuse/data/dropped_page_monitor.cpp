@@ -1,14 +1,9 @@
 #include "fuse/data/dropped_page_monitor.h"
 
-#include <fcntl.h>
-#include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "fuse/host/asynchronous_calls.h"
-#include "fuse/host/file_transfers.h"
 #include "fuse/host/process_files.h"
 #include "fuse/host/process_status.h"
 #include "fuse/host/thread_status.h"
@@ -17,142 +12,6 @@
 
 namespace rollfs {
 namespace {
-
-using Path = std::filesystem::path;
-
-enum class ProcessUse : uint8_t { kExited, kHarmless, kDirectReader };
-
-bool allows_direct_reads(pid_t process_id, const Path& link, dev_t own_device) {
-  uint32_t flags = 0;
-  find_status_field(read_thread_file(process_id, "fdinfo/" + link.filename().native()), "flags") >>
-      std::oct >> flags;
-  return (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY &&
-         get_cached_status(link).device != own_device;
-}
-
-// Returns the number of bytes that the process has requested from storage.
-uint64_t read_storage_counter(pid_t process_id) {
-  uint64_t size = 0;
-  find_status_field(read_thread_file(process_id, "../../io"), "read_bytes") >> size;
-  return size;
-}
-
-bool is_fuse_device(pid_t thread_id, dev_t device) {
-  return read_filesystem_type(thread_id, device).value_or("").starts_with("fuse");
-}
-
-// FOPEN_DIRECT_IO pins the buffer without O_DIRECT.
-bool may_pin_read_buffers(pid_t thread_id, const Path& link, dev_t own_device) {
-  const CachedStatus source = get_cached_status(link);
-  return source.device != 0 && source.device != own_device &&
-         (allows_direct_reads(thread_id, link, own_device) ||
-          (source.is_regular_file && is_fuse_device(thread_id, source.device)));
-}
-
-// Nothing shows the buffer of such a read.
-bool may_have_asynchronous_read(pid_t process_id, dev_t own_device) {
-  return may_have_asynchronous_call(process_id) &&
-         std::ranges::any_of(
-             list_proc_directory(fmt::format("/proc/{}/fd", process_id)),
-             [&](const Path& link) { return may_pin_read_buffers(process_id, link, own_device); });
-}
-
-PinnedRanges list_read_buffers(pid_t thread_id, const BlockedSystemCall& call, dev_t own_device,
-                               const std::vector<FileMapping>& mappings) {
-  const Path link = fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]);
-  if (!may_pin_read_buffers(thread_id, link, own_device)) {
-    return {};
-  }
-  const CachedStatus source = get_cached_status(link);
-  PinnedRanges ranges;
-  for (const FileTransfer& transfer : list_file_transfers(
-           {thread_id, source.device, source.inode_number}, TransferDirection::kRead)) {
-    for (const iovec& buffer : transfer.buffers) {
-      const auto address = reinterpret_cast<uint64_t>(buffer.iov_base);
-      for (const FileMapping& mapping : mappings) {
-        const uint64_t begin = std::max(address, mapping.begin_address);
-        const uint64_t end = std::min(address + buffer.iov_len, mapping.end_address);
-        if (const uint64_t offset = mapping.file_offset + begin - mapping.begin_address;
-            begin < end) {
-          ranges.emplace(mapping.inode_number, FileRange{offset, offset + end - begin});
-        }
-      }
-    }
-  }
-  return ranges;
-}
-
-// `call` is a process_vm_writev(), which names its target in the PID namespace of `thread`.
-bool may_write_to_mapping(const Path& thread, const BlockedSystemCall& call, dev_t device) {
-  std::error_code error;
-  return !std::filesystem::equivalent(thread / "ns/pid", "/proc/self/ns/pid", error) ||
-         !list_writable_mappings(fmt::format("/proc/{}", static_cast<pid_t>(call.arguments[0])),
-                                 device)
-              .empty();
-}
-
-// `mappings` are those of the process of `threads`.
-std::optional<PinnedRanges> list_pinned_ranges(pid_t process_id, const std::vector<Path>& threads,
-                                               dev_t device,
-                                               const std::vector<FileMapping>& mappings) {
-  PinnedRanges ranges;
-  if (!mappings.empty() && may_have_asynchronous_read(process_id, device)) {
-    for (const FileMapping& mapping : mappings) {
-      const uint64_t size = mapping.end_address - mapping.begin_address;
-      ranges.emplace(mapping.inode_number,
-                     FileRange{mapping.file_offset, mapping.file_offset + size});
-    }
-  }
-  for (const Path& thread : threads) {
-    const pid_t thread_id = std::stoi(thread.filename());
-    const std::optional<BlockedSystemCall> call = try_read_blocked_system_call(thread_id);
-    if (call && call->number == SYS_process_vm_writev &&
-        may_write_to_mapping(thread, *call, device)) {
-      return std::nullopt;
-    }
-    if (call && !mappings.empty()) {
-      ranges.merge(list_read_buffers(thread_id, *call, device, mappings));
-    }
-  }
-  return ranges;
-}
-
-std::optional<PinnedRanges> scan_pinned_ranges(dev_t device) {
-  PinnedRanges ranges;
-  for (const pid_t process_id : list_processes()) {
-    const Path directory = Path("/proc") / std::to_string(process_id);
-    const std::vector<FileMapping> mappings = list_writable_mappings(directory, device);
-    std::optional<PinnedRanges> found =
-        list_pinned_ranges(process_id, list_proc_directory(directory / "task"), device, mappings);
-    if (!found) {
-      return std::nullopt;
-    }
-    ranges.merge(*found);
-  }
-  return ranges;
-}
-
-// A read can end before any inspection of its thread, and an asynchronous one has no thread. Its
-// descriptor and its effect on the counter last longer.
-ProcessUse classify_process(pid_t process_id, uint64_t first_counter, dev_t device,
-                            RecordNumber inode_number) {
-  const Path directory = Path("/proc") / std::to_string(process_id);
-  const std::vector<Path> threads = list_proc_directory(directory / "task");
-  if (threads.empty()) {
-    return ProcessUse::kExited;
-  }
-  std::vector<FileMapping> mappings = list_writable_mappings(directory, device);
-  std::erase_if(mappings,
-                [&](const FileMapping& mapping) { return mapping.inode_number != inode_number; });
-  const auto is_direct = [&](const Path& link) {
-    return allows_direct_reads(process_id, link, device);
-  };
-  return list_pinned_ranges(process_id, threads, device, mappings) != PinnedRanges() ||
-                 (!mappings.empty() && read_storage_counter(process_id) != first_counter &&
-                  std::ranges::any_of(list_proc_directory(directory / "fd"), is_direct))
-             ? ProcessUse::kDirectReader
-             : ProcessUse::kHarmless;
-}
 
 // The files that a direct read can have lost data of, as far as a scan has excluded the others.
 struct InheritedScan {

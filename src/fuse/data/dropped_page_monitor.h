@@ -5,11 +5,9 @@
 
 #include "fuse/data/page_invalidator.h"
 #include "fuse/data/store_errors.h"
+#include "fuse/host/pinned_ranges.h"
 
 namespace rollfs {
-
-// By inode number, the parts of mapped files that are in the buffer of a blocked call.
-using PinnedRanges = std::multimap<RecordNumber, FileRange>;
 
 // Covers the pages that PageWatcher does not watch. MappedReadWriter cannot save the data of a
 // caller that the daemon may not trace, nor that of a direct read from another filesystem, which
@@ -46,7 +44,7 @@ class DroppedPageMonitor {
 
   // Call it after a crash of the daemon, which has dropped the references to the watched pages.
   void check_inherited_files();
-  // Searches all processes. Yields nothing if a blocked call can have pinned any page.
+  // Runs scan_pinned_ranges() on a worker.
   Task<std::optional<PinnedRanges>> find_pinned_ranges();
 
   // True while the processes that map `inode` are searched for direct reads.

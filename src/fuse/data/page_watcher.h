@@ -81,7 +81,7 @@ class PageWatcher {
     uint64_t tick = 0;  // `tick_` at the write-back.
     std::vector<FileRange> ignored_ranges;
     uint32_t refusal_count = 0;
-    bool is_excess = false;  // To be released unless a blocked call can have pinned it.
+    bool is_excess = false;  // To be released unless a call can have pinned it.
   };
 
   // Holds one lookup count.

@@ -167,6 +167,14 @@ bool FileTransfer::is_append(bool has_append_mode) const {
   return (flags & RWF_APPEND) != 0 || (has_append_mode && (flags & kNoAppendFlag) == 0);
 }
 
+std::vector<iovec> list_read_buffers(pid_t thread_id, const BlockedSystemCall& call) {
+  const std::vector<Submission> submissions =
+      call.number == SYS_io_submit ? std::vector<Submission>()
+                                   : list_call_submissions(thread_id, call, kReadOpcodes);
+  return submissions.empty() ? std::vector<iovec>()
+                             : list_buffers(thread_id, submissions.front(), call.is_i386);
+}
+
 std::vector<FileTransfer> list_file_transfers(const BlockedTransfer& request,
                                               TransferDirection direction) {
   const pid_t thread_id = request.thread_id;

@@ -44,6 +44,9 @@ bool is_single_buffer_call(const std::optional<BlockedSystemCall>& call, uint64_
 // True if the call reads files into the memory of the kernel.
 bool uses_kernel_buffers(const BlockedSystemCall& call);
 
+// Returns the buffers of the synchronous read `call` of the thread, whatever its descriptor is now.
+std::vector<iovec> list_read_buffers(pid_t thread_id, const BlockedSystemCall& call);
+
 // Returns the transfers of the file of `request` that its thread may be executing: several for a
 // batch of io_submit(). Returns none if this process may not trace the thread, and for io_uring,
 // whose submission queue the program can overwrite while the request waits.

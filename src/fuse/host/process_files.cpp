@@ -128,6 +128,13 @@ std::vector<FileMapping> resolve_mappings(std::vector<MappingLine> lines, dev_t 
 
 }  // namespace
 
+ProcessMaps read_process_maps(pid_t process_id) {
+  std::string thread_name;
+  std::ostringstream text;
+  text << open_maps(fmt::format("/proc/{}", process_id), thread_name).rdbuf();
+  return {parse_integer<pid_t>(thread_name).value_or(0), std::move(text).str()};
+}
+
 std::optional<std::string> read_filesystem_type(pid_t thread_id, dev_t device) {
   constexpr std::string_view kSeparator = " - ";
   const std::string mounts = read_thread_file(thread_id, "mountinfo");

@@ -53,6 +53,13 @@ struct FuseFileHandle {
 // A process can exit at any time, which ends the listing.
 std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& directory);
 
+struct ProcessMaps {
+  pid_t thread_id = 0;  // The main thread, or another one once that has exited.
+  std::string text;     // Its file `maps`.
+};
+// Waits like list_file_mappings().
+ProcessMaps read_process_maps(pid_t process_id);
+
 // Returns nothing if the thread sees no mount of `device`.
 std::optional<std::string> read_filesystem_type(pid_t thread_id, dev_t device);
 

@@ -26,28 +26,11 @@ long compare_descriptor_tables(pid_t first_id, pid_t second_id) {
   return ::syscall(SYS_kcmp, first_id, second_id, KCMP_FILES, 0, 0);
 }
 
-// Calls `predicate` with each link of a process to a file, until it returns true. Threads can have
-// descriptor tables of their own, and each table is read through one thread that outlives that.
+// Calls `predicate` with each link of a process to a file, until it returns true.
 bool find_file_link(const Path& directory, pid_t process_id,
                     const std::function<bool(const Path&)>& predicate) {
-  if (predicate(directory / "cwd") || predicate(directory / "exe")) {
-    return true;
-  }
-  std::vector<pid_t> scanned_ids;
-  for (const Path& task : list_proc_directory(directory / "task")) {
-    const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
-    if ((thread_id != process_id && compare_descriptor_tables(process_id, thread_id) <= 0) ||
-        std::ranges::any_of(std::views::reverse(scanned_ids), [&](pid_t scanned_id) {
-          return compare_descriptor_tables(scanned_id, thread_id) == 0;
-        })) {
-      continue;
-    }
-    if (std::ranges::any_of(list_proc_directory(task / "fd"), predicate)) {
-      return true;
-    }
-    scanned_ids.push_back(thread_id);
-  }
-  return false;
+  return predicate(directory / "cwd") || predicate(directory / "exe") ||
+         has_descriptor_link(process_id, predicate);
 }
 
 // False for a thread that has exited.
@@ -67,10 +50,8 @@ bool is_mount_worker(const Path& directory) {
 
 // False for a link to a working directory or a program, and for a descriptor with O_PATH.
 bool is_open_descriptor(const Path& link) {
-  std::ostringstream description;
-  description << std::ifstream(link.parent_path().concat("info") / link.filename()).rdbuf();
   uint32_t flags = 0;
-  return find_status_field(description.view(), "flags") >> std::oct >> flags &&
+  return find_status_field(read_descriptor_status(link), "flags") >> std::oct >> flags &&
          (flags & O_PATH) == 0;
 }
 
@@ -118,6 +99,55 @@ std::map<RecordNumber, ProcessFileUse> scan_process(const Path& directory, pid_t
 }
 
 }  // namespace
+
+// Threads can have descriptor tables of their own, and each table is read through one thread that
+// outlives that.
+bool has_descriptor_link(pid_t process_id, const std::function<bool(const Path&)>& predicate) {
+  std::vector<pid_t> scanned_ids;
+  for (const Path& task :
+       list_proc_directory(Path("/proc") / std::to_string(process_id) / "task")) {
+    const pid_t thread_id = parse_integer<pid_t>(task.filename().native()).value_or(0);
+    if ((thread_id != process_id && compare_descriptor_tables(process_id, thread_id) <= 0) ||
+        std::ranges::any_of(std::views::reverse(scanned_ids), [&](pid_t scanned_id) {
+          return compare_descriptor_tables(scanned_id, thread_id) == 0;
+        })) {
+      continue;
+    }
+    if (std::ranges::any_of(list_proc_directory(task / "fd"), predicate)) {
+      return true;
+    }
+    scanned_ids.push_back(thread_id);
+  }
+  return false;
+}
+
+std::string read_descriptor_status(const Path& link) {
+  std::ostringstream status;
+  status << std::ifstream(link.parent_path().concat("info") / link.filename()).rdbuf();
+  return std::move(status).str();
+}
+
+bool can_inspect_all_processes() { return ::geteuid() == 0 && sees_all_processes(); }
+
+bool has_thread_that_blocks_write_backs() {
+  // A compiler can inline the first into the others, which sleep nowhere else.
+  constexpr std::array kFunctions{"fuse_set_nowrite", "fuse_sync_writes", "fuse_do_setattr"};
+  const auto is_blocking_thread = [&](const Path& task) {
+    std::string function;
+    std::ifstream(task / "wchan") >> function;
+    return std::ranges::any_of(kFunctions,
+                               [&](const char* name) { return function.starts_with(name); });
+  };
+  return std::ranges::any_of(list_processes(), [&](pid_t process_id) {
+    return std::ranges::any_of(
+        list_proc_directory(Path("/proc") / std::to_string(process_id) / "task"),
+        is_blocking_thread);
+  });
+}
+
+bool can_find_blocked_write_backs() {
+  return can_inspect_all_processes() && ::access("/proc/self/wchan", F_OK) == 0;
+}
 
 std::vector<ProcessFileUse> find_file_uses(dev_t device,
                                            const std::set<RecordNumber>& inode_numbers,
@@ -174,7 +204,7 @@ bool may_have_writable_mapping(dev_t device, RecordNumber inode_number, pid_t li
   const auto has_mapping = [&](pid_t process_id) {
     return has_writable_mapping(process_id, device, inode_number);
   };
-  return ::geteuid() != 0 || !sees_all_processes() || has_mapping(likely_process_id) ||
+  return !can_inspect_all_processes() || has_mapping(likely_process_id) ||
          std::ranges::any_of(list_processes(), has_mapping);
 }
 

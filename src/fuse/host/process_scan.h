@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
@@ -21,6 +22,22 @@ struct ProcessFileUse {
   std::optional<uint64_t> size;  // As the kernel last saw it. Unknown for a mapping.
   std::string link;              // The link to the file in /proc. Empty for a mapping.
 };
+
+// Calls `predicate` with the link in /proc of each descriptor of each thread of the process, until
+// it returns true. /proc/PID/fd alone is empty once the main thread has exited.
+bool has_descriptor_link(pid_t process_id,
+                         const std::function<bool(const std::filesystem::path&)>& predicate);
+// Returns the file in `fdinfo` that belongs to such a link, or an empty string.
+std::string read_descriptor_status(const std::filesystem::path& link);
+
+// If this is false, a scan cannot prove that no process uses a file.
+bool can_inspect_all_processes();
+
+// True if a thread sleeps in fuse_set_nowrite(), for any file. The kernel then sends no write-back
+// of that file until the earlier ones are answered. The event loop must not call it.
+bool has_thread_that_blocks_write_backs();
+// False if that function can miss such a thread.
+bool can_find_blocked_write_backs();
 
 // Returns one entry for each process and each of `inode_numbers` on `device` that it has open, has
 // mapped, or uses as its working directory. Omits the processes that the caller may not trace,

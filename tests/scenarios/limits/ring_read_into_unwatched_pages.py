@@ -1,5 +1,7 @@
 """An io_uring read into a shared mapping gives EAGAIN only after the node has written back more
 pages than it can watch. The repeated read keeps its data.
+
+An open file of the other mount could be the source of a pending read, and would fail the msync.
 """
 
 import ctypes
@@ -23,7 +25,6 @@ def main() -> int:
         with (
             open(cluster.get_path(0, "source"), "rb") as source,
             open(cluster.get_path(0, "target"), "r+b") as target,
-            open(cluster.get_path(1, "target"), "rb") as remote_target,
             mmap.mmap(target.fileno(), 0) as mapping,
         ):
             address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
@@ -35,13 +36,14 @@ def main() -> int:
 
             for size in (WATCHED_SIZE, UNWATCHED_SIZE):
                 mapping[:size] = b"x" * size
-                os.pread(remote_target.fileno(), 1, 0)  # Makes node 0 drop its pages.
+                os.stat(cluster.get_path(1, "target"))  # Makes node 0 drop its pages.
                 results = [read_into_mapping()]
                 # Each worker thread of the ring can be refused once.
                 while results[-1] == -errno.EAGAIN and size == UNWATCHED_SIZE and len(results) < 9:
                     results.append(read_into_mapping())
                 mapping.flush()
-                has_data = os.pread(remote_target.fileno(), READ_SIZE, 0) == data
+                with open(cluster.get_path(1, "target"), "rb") as remote_target:
+                    has_data = remote_target.read(READ_SIZE) == data
                 print(f"after stores of {size} bytes: {results=} {has_data=}")
                 has_failed |= results[-1] != READ_SIZE or not has_data
     return int(has_failed)
