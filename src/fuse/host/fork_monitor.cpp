@@ -53,6 +53,12 @@ bool attach_fork_filter(int socket) {
                            sock_fprog{instructions.size(), instructions.data()});
 }
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * 1s + Duration(time.tv_nsec);
+}
+
 // Also binds the socket.
 bool send_subscription(int socket) {
   const proc_cn_mcast_op operation = PROC_CN_MCAST_LISTEN;
@@ -126,6 +132,9 @@ std::optional<Duration> ForkMonitor::read_forks(
     const std::optional<Duration> drop_time = perf_reader_->read_forks(handle_fork);
     return drop_time ? std::optional(*drop_time - kStartTimeError) : std::nullopt;
   }
+  // The events have CLOCK_MONOTONIC, and the start times CLOCK_BOOTTIME.
+  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+  const Duration offset = std::exchange(boot_time_offset_, boot_time - read_clock(CLOCK_MONOTONIC));
   std::optional<Duration> first_event_time;
   for (bool has_dropped_events = false;;) {
     std::array<std::byte, kPayloadOffset + sizeof(proc_event)> message{};
@@ -145,7 +154,7 @@ std::optional<Duration> ForkMonitor::read_forks(
     std::memcpy(&event, &message[kPayloadOffset], sizeof(event));
     const auto& fork = event.event_data.fork;  // NOLINT(*-union-access)
     if (sender.nl_pid == 0) {
-      first_event_time = first_event_time.value_or(Duration(event.timestamp_ns));
+      first_event_time = first_event_time.value_or(Duration(event.timestamp_ns) + offset);
       handle_fork(fork.child_tgid, fork.parent_tgid);
     }
     ::recv(socket_.get(), nullptr, 0, 0);

@@ -40,6 +40,8 @@ class ForkMonitor {
   explicit ForkMonitor(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   FileDescriptor socket_;
+  // CLOCK_BOOTTIME minus CLOCK_MONOTONIC, from before the queued events. A suspension raises it.
+  Duration boot_time_offset_{0};
   std::optional<PerfForkReader> perf_reader_;  // Replaces `socket_`.
 };
 

@@ -18,7 +18,9 @@ namespace {
 constexpr int64_t kFirstCommonNumber = 424;  // From here on, all architectures agree.
 constexpr uint64_t kSetLock64 = 13;          // F_SETLK64, which F_SETLKW64 follows.
 
-int64_t translate_number(int64_t number) {
+}  // namespace
+
+int64_t translate_i386_number(int64_t number) {
   // From <asm/unistd_32.h>, whose macros conflict with the native ones.
   const std::map<int64_t, int64_t> numbers{{0, SYS_restart_syscall},
                                            {3, SYS_read},
@@ -63,21 +65,32 @@ int64_t translate_number(int64_t number) {
                                            {9, SYS_link},
                                            {303, SYS_linkat},
                                            {91, SYS_munmap},
-                                           {324, SYS_fallocate}};
+                                           {324, SYS_fallocate},
+                                           {5, SYS_open},
+                                           {8, SYS_creat},
+                                           {295, SYS_openat},
+                                           {106, SYS_stat},
+                                           {107, SYS_lstat},
+                                           {108, SYS_fstat},
+                                           {195, SYS_stat},
+                                           {196, SYS_lstat},
+                                           {197, SYS_fstat},
+                                           {300, SYS_newfstatat},
+                                           {383, SYS_statx},
+                                           {307, SYS_faccessat},
+                                           {348, SYS_process_vm_writev}};
   if (const auto found = numbers.find(number); found != numbers.end()) {
     return found->second;
   }
   return number >= kFirstCommonNumber ? number : -1;
 }
 
-}  // namespace
-
 BlockedSystemCall translate_i386_call(uint32_t thread_id, BlockedSystemCall call) {
   if (call.program_counter > UINT32_MAX || !has_32_bit_words(thread_id)) {
     return call;
   }
   call.is_i386 = true;
-  call.number = translate_number(call.number);
+  call.number = translate_i386_number(call.number);
   for (const int64_t number :
        {SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2}) {
     if (call.number == number) {

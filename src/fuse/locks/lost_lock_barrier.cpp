@@ -176,6 +176,10 @@ Task<Result<>> LostLockBarrier::check_caller(const Request& request) {
   // A thread of nfsd acts for any of its clients.
   bool is_denied = !descriptions_.empty() && (!caller || !can_list_descriptors(thread_id) ||
                                               (table_.is_exported() && is_kernel_thread(*caller)));
+  for (std::optional<ProcessIds> ids = caller; ids; ids = read_process_ids(ids->parent_id)) {
+    detect_missed_fork(ids->process_id);
+  }
+  deny_after_missed_forks();
   std::vector<pid_t> process_ids =
       lineage_.list_ancestors(caller.value_or(ProcessIds()).process_id);
   if (!is_denied && std::ranges::count(process_ids, ProcessLineage::kUnknownParent) > 0) {
@@ -320,9 +324,15 @@ void LostLockBarrier::deny_descendants() {
   }
 }
 
-// An orphan of a denied process is the child of one of its ancestors.
+// An orphan of a denied process is the child of one of its ancestors. The children of an exited
+// process with an unknown origin have one too.
 void LostLockBarrier::deny_possible_orphans() {
-  const std::vector<pid_t> orphan_ids = lineage_.list_children(ProcessLineage::kUnknownParent);
+  std::vector<pid_t> orphan_ids = lineage_.list_children(ProcessLineage::kUnknownParent);
+  for (size_t index = 0; index < orphan_ids.size(); ++index) {
+    if (const pid_t process_id = orphan_ids[index]; has_exited(process_id)) {
+      std::ranges::copy(lineage_.list_children(process_id), std::back_inserter(orphan_ids));
+    }
+  }
   if (orphan_ids.empty()) {
     return;
   }
@@ -435,6 +445,7 @@ void LostLockBarrier::apply_process_events() {
                  : std::nullopt) {
     record_unknown_origins([&](pid_t id) { return read_start_time(id) >= drop_time; });
   }
+  deny_after_missed_forks();
   std::ranges::copy(replaced_processes_, std::back_inserter(exited_ids));
   for (const pid_t process_id : exited_ids) {
     erase_denied_process(process_id);
@@ -446,6 +457,24 @@ void LostLockBarrier::record_unknown_origins(const std::function<bool(pid_t)>& h
     if (process_id != ::getpid() && has_missed_fork(process_id)) {
       lineage_.add_process(process_id, ProcessLineage::kUnknownParent);
     }
+  }
+  has_missed_fork_ = true;
+  deny_after_missed_forks();
+}
+
+// The connector drops an event without ENOBUFS if it cannot allocate its message, and a CPU that
+// comes online has no perf ring.
+void LostLockBarrier::detect_missed_fork(pid_t process_id) {
+  if (forks_ && process_id != 0 && process_id != ::getpid() && !lineage_.contains(process_id)) {
+    count_probe("fuse.fork_event_missed");
+    lineage_.add_process(process_id, ProcessLineage::kUnknownParent);
+    has_missed_fork_ = true;
+  }
+}
+
+void LostLockBarrier::deny_after_missed_forks() {
+  if (!std::exchange(has_missed_fork_, false)) {
+    return;
   }
   deny_descendants();
   deny_possible_orphans();
@@ -462,6 +491,7 @@ void LostLockBarrier::apply_fork(pid_t child_id, pid_t parent_id) {
   if (replaced_processes_.contains(child_id)) {
     erase_denied_process(child_id);
   }
+  detect_missed_fork(parent_id);
   lineage_.add_process(child_id, parent_id);
   if (denied_processes_.contains(parent_id)) {
     deny_process_tree(child_id);

@@ -91,6 +91,10 @@ class LostLockBarrier {
   // For the processes that `has_missed_fork` selects.
   void record_unknown_origins(const std::function<bool(pid_t)>& has_missed_fork);
   void record_missed_forks();
+  // Gives the process an unknown origin if `lineage_` lacks it. Its fork must precede the last read
+  // of the events.
+  void detect_missed_fork(pid_t process_id);
+  void deny_after_missed_forks();
 
   dev_t device_number_;
   pid_t supervisor_id_;  // 0 once `forks_` has the socket of the supervisor, or cannot get it.
@@ -108,6 +112,7 @@ class LostLockBarrier {
   std::set<pid_t> replaced_processes_;
   std::optional<ForkMonitor> forks_;
   ProcessLineage lineage_{table_.get_record()};
+  bool has_missed_fork_ = false;  // Until deny_after_missed_forks().
 
   LockMarkers& markers_;
   bool has_read_markers_ = !markers_.is_enabled();

@@ -25,6 +25,7 @@ class ProcessLineage {
   void remove_process(pid_t process_id);
 
   [[nodiscard]] size_t get_process_count() const { return parent_ids_.size(); }
+  [[nodiscard]] bool contains(pid_t process_id) const { return parent_ids_.contains(process_id); }
   [[nodiscard]] std::vector<pid_t> list_processes() const;
   [[nodiscard]] std::vector<pid_t> list_children(pid_t process_id) const;
   // Returns the nearest one first.

@@ -19,7 +19,7 @@ from regressions.locks.lost_lock_early_orphans import run_orphans, start_ancesto
 SYS_PIDFD_GETFD, NETLINK_CONNECTOR, FORK_COUNT = 438, 11, 50
 
 
-def shrink_fork_socket(daemon_id: int) -> None:
+def copy_fork_socket(daemon_id: int) -> socket.socket:
     process = os.pidfd_open(daemon_id)
     for path in Path(f"/proc/{daemon_id}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
@@ -30,8 +30,7 @@ def shrink_fork_socket(daemon_id: int) -> None:
             continue
         with socket.socket(fileno=descriptor) as copy:
             if (copy.family, copy.proto) == (socket.AF_NETLINK, NETLINK_CONNECTOR):
-                copy.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 0)
-                return
+                return socket.socket(fileno=copy.detach())
     raise RuntimeError(f"the daemon with pid={daemon_id} has no socket for process events")
 
 
@@ -42,7 +41,8 @@ def run_case(is_crash: bool) -> dict[str, str]:
         start_orphan(holder, "reported")
         daemon_id = cluster.wait_until_healthy()[1]["pid"]
         os.kill(daemon_id, signal.SIGSTOP)
-        shrink_fork_socket(daemon_id)
+        with copy_fork_socket(daemon_id) as events:
+            events.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 0)
         for _ in range(FORK_COUNT):
             subprocess.run(["true"], check=True)
         start_orphan(holder, "unreported")
