@@ -74,6 +74,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [cached-size](cached-size.md): One state machine for the cached size, and the inode lock without a lease
 - [deferred-writes](deferred-writes.md): `durability=close`, the block size of new files, and writers of one file
 - [recorded-losses](recorded-losses.md): The write intent, the descendants of a lost lock's holder, and hole punches under a mapping
+- [mapped-holes](mapped-holes.md): Why the holes of a file that a failed node had mapped give `EIO`, and its written blocks do not
 - [mapped-reads](mapped-reads.md): AIO and io_uring reads into a mapping, and why other mounts cannot be covered
 - [shared-mappings](shared-mappings.md): The replaced design of 1.1, and reads into a mapping
 - [request-scheduling](request-scheduling.md): Requests across rejoins, disk outages, signals and the memory limit

@@ -24,7 +24,8 @@ constexpr uint32_t kFlagConverted = kFlagProjectRoot;  // In a regular file.
 constexpr uint32_t kFlagRemovedLink = 1U << 13;
 constexpr uint32_t kFlagTemporary = 1U << 14;
 constexpr uint32_t kFlagZerosPastEnd = 1U << 15;
-constexpr uint32_t kReclaimTimeShift = 16;  // In the flags.
+constexpr uint32_t kFlagMappedHoles = 1U << 16;  // Without kFlagReclaimDeferred.
+constexpr uint32_t kReclaimTimeShift = 16;       // In the flags.
 constexpr uint32_t kDataLossShift = 8;
 constexpr uint32_t kDataLossMask = 3;
 
@@ -104,6 +105,7 @@ uint32_t encode_flags(const InodeFields& fields) {
   if (fields.has_format_2) {
     flags |= kFlagFormat2 | (fields.is_system_file ? kFlagSystemFile : 0) |
              (fields.has_zeros_past_end ? kFlagZerosPastEnd : 0) |
+             (fields.has_mapped_holes && !fields.reclaim_time ? kFlagMappedHoles : 0) |
              (fields.is_sealed ? kFlagSealed : 0) |
              (fields.has_removed_link ? kFlagRemovedLink : 0) |
              (fields.is_temporary ? kFlagTemporary : 0) |
@@ -129,6 +131,7 @@ void decode_extension(const DiskInodeExtension& extension, uint32_t flags, Inode
   fields.has_removed_link = (flags & kFlagRemovedLink) != 0;
   fields.is_temporary = (flags & kFlagTemporary) != 0;
   fields.has_zeros_past_end = (flags & kFlagZerosPastEnd) != 0;
+  fields.has_mapped_holes = (flags & (kFlagMappedHoles | kFlagReclaimDeferred)) == kFlagMappedHoles;
   fields.is_sealed = (flags & kFlagSealed) != 0;
   fields.seals_on_close = (flags & kFlagSealsOnClose) != 0;
   fields.is_project_root = !S_ISREG(fields.mode) && (flags & kFlagProjectRoot) != 0;

@@ -73,6 +73,9 @@ struct InodeFields {
   bool is_converted = false;     // A regular file that was created on format 1.
   // Regular files only. The mount that may have writable pages of the file, or 0.
   uint32_t write_intent = 0;
+  // Regular files only. That mount may have writable pages of blocks without a written extent. An
+  // orphan with a `reclaim_time` cannot store it.
+  bool has_mapped_holes = false;
   uint32_t data_version = 0;    // Regular files only. Each change of the data raises it. It wraps.
   uint32_t xattr_checksum = 0;  // Of `xattr_block`, or 0 if it has none.
   Epoch xattr_birth_epoch = 0;

@@ -715,8 +715,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return shared_memory_.recover_shared_memory(id, directory, name);
   }
 
-  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag) override {
-    return files_.record_write_intent(id, mount_tag);
+  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag, uint64_t offset,
+                                     uint64_t size) override {
+    return files_.record_write_intent(id, mount_tag, offset, size);
   }
 
   Task<Result<>> withdraw_write_intent(InodeId id, uint32_t mount_tag) override {
@@ -748,9 +749,9 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return losses_.inspect_lost_file(id);
   }
 
-  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id) override {
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id, uint64_t min_offset) override {
     return is_snapshot_inode(id) ? snapshot_namespace_.read_lost_offset(id)
-                                 : inodes_.read_lost_offset(id);
+                                 : inodes_.read_lost_offset(id, min_offset);
   }
 
   Task<Result<>> accept_lost_data(InodeId id) override { return losses_.accept_lost_data(id); }
@@ -759,7 +760,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_snapshot_inode(id)) {
       co_return {};
     }
-    const bool has_lost_data = CO_TRY(co_await read_lost_offset(id)).has_value();
+    const bool has_lost_data = CO_TRY(co_await read_lost_offset(id, 0)).has_value();
     CO_TRY(co_await commit_file(id));
     co_return has_lost_data ? make_error(EIO) : co_await losses_.report_data_loss(id);
   }

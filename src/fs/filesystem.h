@@ -528,8 +528,10 @@ class Filesystem {
     co_return {};
   }
   // Commits in a pinned file that the mount `mount_tag` may have uncommitted data of it, until
-  // unpin_file(). If the node fails meanwhile, that counts as record_data_loss().
-  virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/) {
+  // unpin_file(). If the node fails meanwhile, that counts as record_data_loss(). If the `size`
+  // bytes at `offset` include a hole, the holes of the file then count as lost data too.
+  virtual Task<Result<>> record_write_intent(InodeId /*id*/, uint32_t /*mount_tag*/,
+                                             uint64_t /*offset*/, uint64_t /*size*/) {
     co_return {};
   }
   // The mount has lost no data in that failure. Needs format 2. This and the next three need no
@@ -556,8 +558,10 @@ class Filesystem {
   }
   // Yields the offset from which the file has lost deferred data, if it has. Reads that reach it,
   // rename(), link() and synchronize() then fail with EIO, until a truncation to at most that
-  // offset or accept_lost_data().
-  virtual Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId /*id*/) {
+  // offset or accept_lost_data(). Yields instead the first lost hole from `min_offset` on, if that
+  // is lower. The data behind such a hole stays readable.
+  virtual Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId /*id*/,
+                                                                 uint64_t /*min_offset*/) {
     co_return std::nullopt;
   }
   virtual Task<Result<>> accept_lost_data(InodeId /*id*/) { co_return {}; }

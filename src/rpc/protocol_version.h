@@ -35,6 +35,8 @@ inline constexpr ProtocolFeature kFailureDomainFeature{kProtocol14};
 inline constexpr ProtocolFeature kRegistrationExpiryFeature{kProtocol14};
 // Pending names of every file type, and of files that had a name before.
 inline constexpr ProtocolFeature kGeneralPendingNameFeature{kProtocol14};
+// InodeFields::has_mapped_holes.
+inline constexpr ProtocolFeature kMappedHolesFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

@@ -159,6 +159,8 @@ TEST_F(GoldenBytesTest, InodeOfFormat2) {
   EXPECT_EQ(encode_inode(inode.fields, inode.root), golden);
   EXPECT_EQ(encode_inode({.has_format_2 = true, .is_project_root = true}, {}).at(25),
             std::byte{0x10});
+  EXPECT_EQ(encode_inode({.has_format_2 = true, .has_mapped_holes = true}, {}).at(26),
+            std::byte{1});
   EXPECT_EQ(require_value(decode_inode(wrap_payload(MetadataType::kInode, golden), superblock_)),
             inode);
 }

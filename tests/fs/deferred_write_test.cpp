@@ -82,7 +82,8 @@ class DeferredWriteTest : public FilesystemTest {
   std::optional<uint64_t> read_lost_offset() {
     SimulatedNode& node = get_node(1);
     require_value(node.open_file("/file"));
-    return require_value(node.run_task(node.get_mount().get_filesystem().read_lost_offset(file_)));
+    return require_value(
+        node.run_task(node.get_mount().get_filesystem().read_lost_offset(file_, 0)));
   }
 
   void accept_loss() {
@@ -291,7 +292,7 @@ TEST_F(DeferredWriteTest, WithdrawalKeepsTheLostStoresOfAnotherNode) {
   SimulatedNode& other = get_node(2);
   require_value(other.open_file("/file"));
   ASSERT_OK(other.run_task(other.get_mount().get_filesystem().pin_file(file_)));
-  ASSERT_OK(other.run_task(other.get_mount().get_filesystem().record_write_intent(file_, 7)));
+  ASSERT_OK(other.run_task(other.get_mount().get_filesystem().record_write_intent(file_, 7, 0, 1)));
   other.kill();
   get_writer().set_paused(false);
   ASSERT_OK(cluster_->wait_until_stable());

@@ -47,7 +47,7 @@ class SealTest : public SeededFilesystemTest {
 
   void lose_stores_of_node_1() {
     ASSERT_OK(get_node(1).run_task(get_filesystem(1).pin_file(file_)));
-    ASSERT_OK(get_node(1).run_task(get_filesystem(1).record_write_intent(file_, 7)));
+    ASSERT_OK(get_node(1).run_task(get_filesystem(1).record_write_intent(file_, 7, 0, 1)));
     kill_node(1);
   }
 

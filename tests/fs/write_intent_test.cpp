@@ -26,7 +26,7 @@ class WriteIntentTest : public SeededFilesystemTest {
 
   Result<> map_file(size_t node_index) {
     TRY(call_method(node_index, &Filesystem::pin_file));
-    return call_method(node_index, &Filesystem::record_write_intent, kMountTag);
+    return call_method(node_index, &Filesystem::record_write_intent, kMountTag, 0, 1);
   }
 
   // Renames the file and back. Returns the errno.
@@ -87,7 +87,7 @@ TEST_P(WriteIntentTest, LaterMappingDoesNotHideTheLoss) {
 TEST_P(WriteIntentTest, LaterMappingDoesNotPreventTheWithdrawal) {
   kill_node(1);
   ASSERT_OK(call_method(0, &Filesystem::pin_file));
-  ASSERT_OK(call_method(0, &Filesystem::record_write_intent, kMountTag + 1));
+  ASSERT_OK(call_method(0, &Filesystem::record_write_intent, kMountTag + 1, 0, 1));
   get_node(0).get_mount().get_filesystem().unpin_file(file_);
   ASSERT_OK(call_method(2, &Filesystem::withdraw_write_intent, kMountTag));
   EXPECT_EQ(publish_file(), 0);

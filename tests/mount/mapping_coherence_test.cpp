@@ -69,6 +69,9 @@ class MappingCoherenceTest : public ClusterFixture {
     }
   }
 
+  // After a loss of stores, each hole of the file would give EIO.
+  void fill_file() const { write_at(open_on_node(0), 0, std::string(kFileSize, '\0')); }
+
   // The write returns once node 1 has been fenced.
   void fence_node_1() const {
     ASSERT_TRUE(apply_node_action(1, "pause"));
@@ -270,6 +273,7 @@ TEST_F(MappingCoherenceTest, StoreToAHoleOfAFullVolumeRaisesASignal) {
 }
 
 TEST_F(MappingCoherenceTest, LostStoresFailTheNextAccessAndTheClose) {
+  fill_file();
   const FileDescriptor file = open_on_node(1);
   const SharedMapping mapping(file, kFileSize);
   mapping.store_text(0, "stale");
@@ -287,6 +291,7 @@ TEST_F(MappingCoherenceTest, LostStoresFailTheNextAccessAndTheClose) {
 
 // Each job ignores the failure of its close().
 TEST_F(MappingCoherenceTest, LostStoresFailEachWayToPublishTheFile) {
+  fill_file();
   const std::array names{"file", "reopened", "renamed"};
   std::deque<FileDescriptor> files;
   std::deque<SharedMapping> mappings;
@@ -304,6 +309,7 @@ TEST_F(MappingCoherenceTest, LostStoresFailEachWayToPublishTheFile) {
 }
 
 TEST_F(MappingCoherenceTest, LostStoresSignalAProcessWithoutADescriptor) {
+  fill_file();
   const pid_t child = start_process([&] {
     const SharedMapping mapping(open_on_node(1), kFileSize);
     mapping.store_text(0, "stale");

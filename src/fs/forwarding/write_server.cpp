@@ -212,7 +212,7 @@ Task<> WriteServer::serve_file(InodeId id) {
     // A dirty page of a pinned file would undo the writes. The request of a sender recalls it.
     // A request does not show WriteOptions::must_be_readable.
     if (!is_writable || !is_accepting() || services_.files.is_pinned(id) ||
-        (*inode)->get_lost_offset()) {
+        (*inode)->get_lost_offset() || (*inode)->get_fields().has_mapped_holes) {
       refuse_writes(batch);
       continue;
     }

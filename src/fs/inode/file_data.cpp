@@ -8,6 +8,7 @@
 #include "format/extent_root.h"
 #include "fs/inode/block_reader.h"
 #include "fs/inode/hole_reservation.h"
+#include "fs/inode/lost_holes.h"
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 #include "fs/policy/hint.h"
@@ -198,6 +199,9 @@ Task<Result<BufferList>> FileData::read_around_hole(LockedInode inode, uint64_t 
   const uint64_t hole_begin = std::clamp(inode->get_fields().hole_begin, begin, end);
   const uint64_t hole_end = std::clamp(inode->get_fields().hole_end, begin, end);
   BufferList buffers = CO_TRY(co_await load_blocks(*inode, begin, hole_begin));
+  if (hole_begin < hole_end && inode->get_fields().has_mapped_holes) {
+    co_return make_lost_hole_error(*inode, hole_begin * kBlockSize);
+  }
   if (hole_begin < hole_end) {
     buffers.push_back(Buffer::copy_from({}, (hole_end - hole_begin) * kBlockSize));
   }
@@ -224,8 +228,10 @@ Task<Result<BufferList>> FileData::load_blocks(Inode& inode, uint64_t begin, uin
   // The position in `buffers` and the location of each part that is neither cached nor a hole.
   std::vector<std::pair<size_t, Extent>> missing;
   uint64_t block = begin;
+  std::optional<uint64_t> first_hole;
   const auto add_zeros_until = [&](uint64_t hole_end) {
     if (block < hole_end) {
+      first_hole = first_hole.value_or(block);
       buffers.push_back(Buffer::copy_from({}, (hole_end - block) * kBlockSize));
       block = hole_end;
     }
@@ -248,6 +254,9 @@ Task<Result<BufferList>> FileData::load_blocks(Inode& inode, uint64_t begin, uin
       block += run.data.size() / kBlockSize;
       buffers.push_back(std::move(run.data));
     }
+  }
+  if (first_hole && inode.get_fields().has_mapped_holes) {
+    co_return make_lost_hole_error(inode, *first_hole * kBlockSize);
   }
 
   std::vector<Task<Result<>>> reads;

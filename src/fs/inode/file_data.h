@@ -69,7 +69,8 @@ class FileData : private LockHooks {
   Task<Result<>> pin_file(InodeId id);
   Task<Result<>> pin_size(InodeId id);
   void unpin_file(InodeId id);
-  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag);
+  Task<Result<>> record_write_intent(InodeId id, uint32_t mount_tag, uint64_t offset,
+                                     uint64_t size);
   [[nodiscard]] bool is_pinned(InodeId id) const { return pins_.contains(id); }
   Task<Result<bool>> reserve_range(InodeId id, uint64_t offset, uint64_t size);
   void release_range(InodeId id, uint64_t offset, uint64_t size);
@@ -196,6 +197,8 @@ class FileData : private LockHooks {
   Task<Result<>> prepare_stores(const LockedInode& inode);
   // Returns InodeFields::owners as of the store of `header` at offset 0, if that affects them.
   Task<Result<std::optional<SharedMemoryOwners>>> find_mutex_owners(Inode& inode, ByteSpan header);
+  // Yields true if writable pages of that range require InodeFields::has_mapped_holes.
+  Task<Result<bool>> needs_hole_mark(InodeId id, uint64_t offset, uint64_t size);
   // Unless the file is pinned. The next commit includes the change.
   Task<Result<>> clear_write_intent(const std::shared_ptr<Inode>& inode);
 

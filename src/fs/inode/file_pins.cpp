@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
+#include "fs/inode/lost_holes.h"
 #include "fs/shared_memory/shared_memory_formats.h"
 #include "runtime/continuation.h"
 
@@ -9,9 +10,9 @@ namespace rollfs {
 
 // A mapping would otherwise show the old data after a read has returned the new one.
 Task<Result<>> FileData::prepare_data_change(const LockedInode& inode) {
-  return and_then(prepare_stores(inode), [this, id = inode->get_id()] {
-    return then(volume_.kernel_cache.drop_clean_pages(id),
-                [] { return Task<Result<>>(Result<>()); });
+  return and_then(prepare_stores(inode), [this, &file = *inode] {
+    return then(volume_.kernel_cache.drop_clean_pages(file.get_id()),
+                [this, &file] { return clear_filled_hole_mark(volume_, file); });
   });
 }
 
@@ -31,6 +32,7 @@ Task<Result<>> FileData::pin_file(InodeId id) {
       CO_TRY(co_await volume_.log.wait_for_capacity());
     }
     inode->protect_data();
+    CO_TRY(co_await clear_filled_hole_mark(volume_, *inode));
     CO_TRY(co_await open_files_.get_pages().revoke_remote_pages(inode));
     pins_.try_emplace(id, inode.guard);
     shared_pins_.erase(id);
@@ -58,7 +60,26 @@ void FileData::unpin_file(InodeId id) {
   }
 }
 
-Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
+Task<Result<bool>> FileData::needs_hole_mark(InodeId id, uint64_t offset, uint64_t size) {
+  const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+  const uint64_t begin = offset / kBlockSize;
+  const uint64_t end =
+      divide_rounding_up(std::min(offset + size, inode->get_fields().size), kBlockSize);
+  if (begin >= end) {
+    co_return false;
+  }
+  CO_TRY(co_await inode->extents.load(begin, end));
+  const InodeFields& fields = inode->get_fields();
+  if (inspect_blocks(inode->extents, begin, end).written_count == end - begin &&
+      (end <= fields.hole_begin || fields.hole_end <= begin)) {
+    co_return false;
+  }
+  const Result<BufferList> header = co_await read_blocks(*inode, 0, 1);
+  co_return !header || !is_recoverable_file_header(header->front().get_span());
+}
+
+Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag, uint64_t offset,
+                                             uint64_t size) {
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
   // SharedMemoryRecovery handles the failure of an owner.
   if (!inode || inode->get_fields().is_sealed ||
@@ -70,13 +91,17 @@ Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag) {
     const InodeFields& fields = inode->get_fields();
     return volume_.has_format_2() && fields.link_count > 0 && !intent->table_position;
   };
-  if (!intent || needs_table_entry()) {
+  const bool adds_hole_mark = volume_.has_feature(kMappedHolesFeature) &&
+                              !(intent && intent->has_mapped_holes) &&
+                              CO_TRY(co_await needs_hole_mark(id, offset, size));
+  if (!intent || adds_hole_mark || needs_table_entry()) {
     CO_TRY(co_await volume_.log.wait_for_capacity());
     if (!pins_.contains(id) || shared_pins_.contains(id) || inodes_.find(id.number) != inode) {
       co_return {};
     }
     bool has_changed = !intent;
     intent = intent.value_or(MappingIntent{.mount_tag = mount_tag});
+    has_changed |= adds_hole_mark && !std::exchange(intent->has_mapped_holes, true);
     if (needs_table_entry()) {
       intent->table_position = table_.insert_write_intent(id);
       has_changed |= intent->table_position.has_value();

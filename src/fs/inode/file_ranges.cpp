@@ -5,6 +5,7 @@
 #include "base/scope_exit.h"
 #include "fs/inode/block_layout.h"
 #include "fs/inode/file_data.h"
+#include "fs/inode/lost_holes.h"
 #include "fs/inode/privileges.h"
 #include "fs/operations/xattr_operations.h"
 
@@ -37,22 +38,6 @@ Task<Result<uint64_t>> find_data_block(ExtentTree& tree, uint64_t block) {
       co_return std::max(block, written->key);
     }
     block = extents.back().get_end();
-  }
-}
-
-// Returns the first block from `block` on that has no written extent.
-Task<Result<uint64_t>> find_hole_block(ExtentTree& tree, uint64_t block) {
-  while (true) {
-    const Extents extents = CO_TRY(co_await tree.load_next_extents(block));
-    if (extents.empty()) {
-      co_return block;
-    }
-    for (const Extent& extent : extents) {
-      if (extent.key > block || extent.is_unwritten) {
-        co_return block;
-      }
-      block = extent.get_end();
-    }
   }
 }
 
@@ -92,22 +77,24 @@ Task<Result<uint64_t>> FileData::seek_locked(Inode& inode, uint64_t offset, Seek
   if (offset >= size) {
     co_return make_error(ENXIO);
   }
-  const auto find_block = target == SeekTarget::kData ? find_data_block : find_hole_block;
-  uint64_t block = CO_TRY(co_await find_block(inode.extents, offset / kBlockSize));
+  if (inode.get_fields().has_mapped_holes) {
+    if (const std::optional<uint64_t> hole_offset = CO_TRY(co_await find_hole_offset(inode, 0))) {
+      co_return make_lost_hole_error(inode, *hole_offset);
+    }
+  }
+  if (target == SeekTarget::kHole) {
+    co_return CO_TRY(co_await find_hole_offset(inode, offset)).value_or(size);
+  }
+  uint64_t block = CO_TRY(co_await find_data_block(inode.extents, offset / kBlockSize));
   // The extents in an unfinished hole are not part of the file.
-  const InodeFields& fields = inode.get_fields();
-  if (target == SeekTarget::kHole && offset / kBlockSize < fields.hole_end) {
-    block = std::min(block, std::max(offset / kBlockSize, fields.hole_begin));
-  } else if (target == SeekTarget::kData && fields.hole_begin <= block && block < fields.hole_end) {
-    block = CO_TRY(co_await find_block(inode.extents, fields.hole_end));
+  if (const InodeFields& fields = inode.get_fields();
+      fields.hole_begin <= block && block < fields.hole_end) {
+    block = CO_TRY(co_await find_data_block(inode.extents, fields.hole_end));
   }
   if (block < divide_rounding_up(size, kBlockSize)) {
     co_return std::max(offset, block * kBlockSize);
   }
-  if (target == SeekTarget::kData) {
-    co_return make_error(ENXIO);
-  }
-  co_return size;
+  co_return make_error(ENXIO);
 }
 
 // What a preallocation keeps while it releases the inode lock.

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "format/record_copy.h"
 #include "fs/inode/hole_reservation.h"
+#include "fs/inode/lost_holes.h"
 #include "fs/policy/hint.h"
 #include "fs/snapshot/snapshot_id.h"
 #include "runtime/continuation.h"
@@ -32,6 +33,12 @@ LockedInode begin_use(LockGuard guard, std::shared_ptr<Inode> inode) {
     guard.set_value({});  // The caller may change the inode, or free it.
   }
   return {std::move(guard), std::move(inode)};
+}
+
+Task<Result<std::optional<uint64_t>>> lock_and_find_lost_offset(InodeCache& inodes, InodeId id,
+                                                                uint64_t min_offset) {
+  const LockedInode inode = CO_TRY(co_await inodes.lock(id, LockMode::kProtectedRead));
+  co_return co_await find_lost_offset(*inode, min_offset);
 }
 
 }  // namespace
@@ -151,11 +158,14 @@ void Inode::serialize() {
   fields_.xattr_checksum = pointer.checksum;
   fields_.xattr_birth_epoch = xattrs.get_birth_epoch();
   InodeFields stored = fields_;
-  if (own_write_intent && stored.write_intent == 0 && stored.has_format_2) {
+  if (own_write_intent && stored.write_intent == 0 && !stored.has_mapped_holes &&
+      stored.has_format_2) {
     stored.write_intent = own_write_intent->mount_tag;
   } else if (own_write_intent) {
     stored.data_loss = DataLoss::kUnreported;
   }
+  stored.has_mapped_holes |=
+      own_write_intent && own_write_intent->has_mapped_holes && stored.link_count > 0;
   volume_.log.update_sector(sector_, MetadataType::kInode,
                             encode_inode(stored, extents.serialize()));
 }
@@ -372,11 +382,16 @@ Task<Result<InodeFields>> InodeCache::read_stat_fields(InodeId id, const LockGua
 }
 
 // A node removes its own intent before it gives up the lock.
-Task<Result<std::optional<uint64_t>>> InodeCache::read_lost_offset(InodeId id) {
-  return and_then(read_stat_fields(id), [this, id](const InodeFields& fields) {
-    const std::shared_ptr<Inode> inode = find(id.number);
-    return inode ? inode->get_lost_offset() : fields.first_deferred_offset;
-  });
+Task<Result<std::optional<uint64_t>>> InodeCache::read_lost_offset(InodeId id,
+                                                                   uint64_t min_offset) {
+  return and_then(read_stat_fields(id),
+                  [=, this](const InodeFields& fields) -> Task<Result<std::optional<uint64_t>>> {
+                    if (fields.has_mapped_holes) {
+                      return lock_and_find_lost_offset(*this, id, min_offset);
+                    }
+                    const std::shared_ptr<Inode> inode = find(id.number);
+                    return inode ? inode->get_lost_offset() : fields.first_deferred_offset;
+                  });
 }
 
 std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& fields,

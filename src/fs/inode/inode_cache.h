@@ -52,6 +52,7 @@ struct DeferralState {
 // write intent, or as DataLoss::kUnreported while it has the intent of a failed node or format 1.
 struct MappingIntent {
   uint32_t mount_tag = 0;
+  bool has_mapped_holes = false;  // See lost_holes.h.
   WriteAheadLog::CommitMark mark;
   std::optional<uint32_t> table_position;  // From SlotTable::insert_write_intent().
 };
@@ -200,8 +201,8 @@ class InodeCache {
   Task<Result<InodeFields>> read_stat_fields(InodeId id);
   // The same, under `guard` of the kInode lock.
   Task<Result<InodeFields>> read_stat_fields(InodeId id, const LockGuard& guard);
-  // Yields Inode::get_lost_offset(), at the cost of read_stat_fields().
-  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id);
+  // Yields find_lost_offset(), at the cost of read_stat_fields() unless the file has lost holes.
+  Task<Result<std::optional<uint64_t>>> read_lost_offset(InodeId id, uint64_t min_offset);
   // Returns the value with which to give up the kInode lock in EX, once the record is committed.
   [[nodiscard]] LockValue make_lock_value(RecordNumber number) const;
 

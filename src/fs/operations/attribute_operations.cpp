@@ -11,6 +11,7 @@ namespace {
 Attributes make_file_attributes(InodeId id, const InodeFields& fields, const Inode* cached) {
   // A marked file must not look sparse: `tar --sparse` would take its failed read for a hole.
   const bool has_lost_data =
+      fields.has_mapped_holes ||
       (cached != nullptr ? cached->get_lost_offset() : fields.first_deferred_offset).has_value();
   const uint64_t block_count = std::max<uint64_t>(
       fields.block_count + (cached != nullptr ? cached->get_dirty_hole_count() : 0),

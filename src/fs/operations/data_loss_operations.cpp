@@ -16,7 +16,11 @@ Task<Result<>> DataLossOperations::withdraw_write_intent(InodeId id, uint32_t mo
   if (kind == IntentKind::kDeferral) {
     inode->set_lost_offset(std::nullopt);
   }
-  inode->modify_unversioned_fields().write_intent = 0;
+  InodeFields& fields = inode->modify_unversioned_fields();
+  fields.write_intent = 0;
+  // In that state, the flag can be that of a second mount, which has failed too.
+  fields.has_mapped_holes &=
+      kind == IntentKind::kDeferral || fields.data_loss == DataLoss::kUnreported;
   co_return co_await volume_.log.commit();
 }
 
@@ -35,10 +39,13 @@ Task<Result<>> DataLossOperations::withdraw_obsolete_intent(InodeId id, const In
 Task<Result<>> DataLossOperations::accept_lost_data(InodeId id) {
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
   refused_files_.erase(id);
-  if (inode->get_lost_offset()) {
-    CO_TRY(co_await commit_state(*inode, DataLoss::kReported));
+  if (!inode->get_lost_offset() && !inode->get_fields().has_mapped_holes) {
+    co_return {};
   }
-  co_return {};
+  CO_TRY(co_await wait_for_admission(*inode, /*ends_lost_offset=*/true));
+  inode->set_data_loss(DataLoss::kReported);
+  inode->modify_unversioned_fields().has_mapped_holes = false;
+  co_return co_await volume_.log.commit();
 }
 
 Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
@@ -74,13 +81,14 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
 Task<Result<>> DataLossOperations::abandon_pages(InodeId id, bool is_loss) {
   constexpr uint64_t kUnusedIncarnation = UINT32_MAX;
   const LockedInode inode = CO_TRY(co_await inodes_.lock(id, LockMode::kExclusive));
-  const bool has_intent = inode->own_write_intent.has_value();
+  const std::optional<MappingIntent> intent = inode->own_write_intent;
   CO_TRY(co_await volume_.log.wait_for_capacity());
   if (inode->get_fields().owners.writer == volume_.get_node_id()) {
     inode->modify_unversioned_fields().owners.writer.incarnation = kUnusedIncarnation;
   }
-  if (is_loss && has_intent) {
+  if (is_loss && intent) {
     inode->set_data_loss(DataLoss::kUnreported);
+    inode->modify_unversioned_fields().has_mapped_holes |= intent->has_mapped_holes;
   }
   co_return co_await volume_.log.commit();
 }

@@ -122,6 +122,12 @@ bool is_shared_memory_header(ByteSpan header) {
   return is_wal_index(header) || decode_lmdb_lock_header(header);
 }
 
+bool is_recoverable_file_header(ByteSpan header) {
+  constexpr auto kSqliteMagic = std::to_array("SQLite format 3");
+  return is_shared_memory_header(header) || decode_lmdb_meta_page(header) ||
+         copy_header<std::array<char, kSqliteMagic.size()>>(header) == kSqliteMagic;
+}
+
 std::optional<LmdbMetaPage> decode_lmdb_meta_page(ByteSpan header) {
   const auto meta = copy_header<LmdbMetaHeader>(header);
   if (!meta || meta->magic != kLmdbMagic || meta->version != kLmdbDataVersion) {

@@ -27,6 +27,9 @@ std::optional<std::string> find_sqlite_log_name(std::string_view index_name);
 // True for the index of SQLite and the lock file of LMDB, which hold no data of a user.
 bool is_shared_memory_header(ByteSpan header);
 
+// True for those and for the databases of both libraries, which ignore what a dead writer has left.
+bool is_recoverable_file_header(ByteSpan header);
+
 // An LMDB data file starts with two meta pages.
 struct LmdbMetaPage {
   uint32_t page_size = 0;

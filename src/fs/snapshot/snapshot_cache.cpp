@@ -220,6 +220,7 @@ Task<Result<std::shared_ptr<SnapshotInode>>> SnapshotCache::load_inode(RecordNum
   if (record.fields.link_count == 0) {
     co_return make_error(ESTALE);
   }
+  record.fields.has_mapped_holes = false;  // It can be that of a live mount, or a later one.
   auto inode = std::make_shared<SnapshotInode>(volume_, blocks_, data_, nodes_, ledger_, number,
                                                nullptr, std::move(record));
   inode->attributes = AttributeOperations::make_attributes(*inode, nullptr);

@@ -315,7 +315,8 @@ Task<Result<>> WritablePages::prepare_page_read(const Request& request, Access& 
       CO_TRY(co_await filesystem_->claim_shared_memory(id));
     }
     if (services_.get_wal_index_use(inode) == WalIndexUse::kNone) {  // SQLite rebuilds its index.
-      CO_TRY(co_await services_.errors.record_write_intent(id));
+      CO_TRY(co_await services_.errors.record_write_intent(
+          id, is_lmdb_lock_file(inode) ? FileRange{0, 0} : range));
     }
     // A write-back zeroes the cached page beyond the kernel's size. See ReplySizeGuard.
     const uint64_t size = CO_TRY(co_await filesystem_->get_attributes(id)).size;

@@ -44,13 +44,14 @@ std::optional<IntentKind> StoreErrors::find_obsolete_intent(InodeId id, uint32_t
   return tag == deferral_tag_ ? IntentKind::kDeferral : IntentKind::kMapping;
 }
 
-Task<Result<>> StoreErrors::record_write_intent(InodeId id) {
+Task<Result<>> StoreErrors::record_write_intent(InodeId id, FileRange range) {
   initialize_tag(mount_tag_, kMappingTagKey);
   signaler_.clear_signal(id.number);
   if (pending_withdrawals_.contains(id)) {  // Else the old intent would count as a loss.
     CO_TRY(co_await run_withdrawal(id));
   }
-  co_return co_await filesystem_->record_write_intent(id, mount_tag_);
+  co_return co_await filesystem_->record_write_intent(id, mount_tag_, range.begin,
+                                                      range.end - range.begin);
 }
 
 void StoreErrors::withdraw_write_intent(InodeId id) {

@@ -47,8 +47,8 @@ class StoreErrors {
   Task<> join() { return filesystem_calls_.join(); }
   [[nodiscard]] bool is_idle() const { return filesystem_calls_.get_task_count() == 0; }
 
-  // Precedes each writable page of the pinned file.
-  Task<Result<>> record_write_intent(InodeId id);
+  // Precedes each writable page of the pinned file. The holes in `range` can receive stores.
+  Task<Result<>> record_write_intent(InodeId id, FileRange range);
   // Call it when the pages that an earlier incarnation has served are dropped.
   void withdraw_write_intent(InodeId id);
   // Starts Filesystem::abandon_pages().

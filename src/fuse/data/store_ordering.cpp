@@ -1,6 +1,7 @@
 // The part of WritablePages that makes stores durable before the calls that publish them.
 #include <fcntl.h>
 
+#include "fs/shared_memory/shared_memory_formats.h"
 #include "fuse/data/renamed_names.h"
 #include "fuse/data/writable_pages.h"
 #include "fuse/host/process_status.h"
@@ -58,6 +59,14 @@ Task<Result<>> check_descendants(Filesystem& filesystem, StoreErrors& errors, In
 bool WritablePages::is_shared_memory(const File& file) const {
   return file.state == PageState::kWritable && file.data_end <= kMaxSharedMemorySize &&
          services_.has_range_lock(file.inode);
+}
+
+// A new one has no header yet.
+bool WritablePages::is_lmdb_lock_file(KernelInodeId inode) const {
+  return services_.has_range_lock(inode) &&
+         std::ranges::any_of(services_.table.list_names(inode), [](const Name& name) {
+           return find_lmdb_data_name(name.text).has_value();
+         });
 }
 
 // The last store of a transaction need not be followed by any system call.

@@ -138,8 +138,8 @@ class WritablePages {
   Task<> delay_open(const Request& request, const Access& access);
 
   // Handles a WRITE with FUSE_WRITE_CACHE, and replies to it now or later. Needs no lease.
-  // `is_watched` is true if PageWatcher has its pages.
-  void receive_write_back(const Request& request, bool is_watched = false);
+  // `may_drop_pages` is false if PageWatcher cannot watch the pages of that file.
+  void receive_write_back(const Request& request, bool may_drop_pages = false);
   // Starts a flush, once the threads that faulted have had time to use their pages.
   void recall_file(KernelInodeId inode);
   // Returns when the earlier stores to `inode` are durable or lost. Never fails.
@@ -162,6 +162,7 @@ class WritablePages {
   }
   // True if the file has had writable pages and may still be mapped.
   [[nodiscard]] bool may_be_mapped(KernelInodeId inode) const { return files_.contains(inode); }
+  [[nodiscard]] bool may_have_mapped_files() const { return !files_.empty(); }
   // True if stores that the descriptor covers are lost, or are written back and not yet durable.
   [[nodiscard]] bool may_have_lost_stores(KernelInodeId inode, uint64_t file_handle) const;
   // Call it for each FLUSH. Returns true if `request` may report lost stores, but is from an exit
@@ -274,6 +275,7 @@ class WritablePages {
 
   // store_ordering.cpp
   [[nodiscard]] bool is_shared_memory(const File& file) const;
+  [[nodiscard]] bool is_lmdb_lock_file(KernelInodeId inode) const;
   [[nodiscard]] bool must_follow_stores(const Request& request) const;
   Task<Result<>> commit_earlier_stores(const Request& request);
   Task<Result<>> check_renamed_file(NameView name);

@@ -19,7 +19,7 @@ Task<Result<std::optional<uint64_t>>> Operations::find_loss_at_open(const Reques
       ((flags & O_ACCMODE) != O_RDONLY && (flags & O_APPEND) != 0)) {
     return std::optional<uint64_t>();
   }
-  return filesystem_.read_lost_offset(id);
+  return filesystem_.read_lost_offset(id, 0);
 }
 
 Task<Result<Reply>> Operations::open_lost_file(Request& request, InodeId id) {
@@ -48,7 +48,7 @@ Task<Result<BufferList>> Operations::read_until_loss(InodeId id, uint64_t offset
 
 Task<Result<BufferList>> Operations::read_before_loss(InodeId id, uint64_t offset, size_t size,
                                                       Error error) {
-  const uint64_t end = CO_TRY(co_await filesystem_.read_lost_offset(id)).value_or(0);
+  const uint64_t end = CO_TRY(co_await filesystem_.read_lost_offset(id, offset)).value_or(0);
   if (offset < end && end - offset < size) {
     co_return co_await filesystem_.read(id, offset, end - offset);
   }
@@ -59,7 +59,7 @@ Task<Result<>> Operations::accept_lost_data(const Request& request, InodeId id) 
   if (is_read_only_ || is_snapshot_inode(id) || !loss_reports_.may_accept_loss(request)) {
     co_return {};
   }
-  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem_.read_lost_offset(id));
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem_.read_lost_offset(id, 0));
   const AccessRules rules = CO_TRY(co_await filesystem_.read_access_rules(id));
   const auto may_write = [&](const fuse_in_header& header) {
     return CallerPermissions(header).may_access(rules, W_OK).value_or(header.uid == 0);

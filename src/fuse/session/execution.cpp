@@ -24,7 +24,7 @@ KernelInodeId find_refused_inode(const Request& request, const Result<Reply>& re
 // No write ends a loss, whose length is unknown. A job that has written the file again up to
 // `written_end` must learn that it is still unreadable.
 Task<Result<>> check_written_data(Filesystem& filesystem, InodeId id, uint64_t written_end) {
-  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id));
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id, 0));
   if (offset && written_end > *offset) {
     co_return make_error(EIO, "it has lost data from offset {}; truncate it, or run `sync FILE`",
                          *offset);
@@ -34,7 +34,7 @@ Task<Result<>> check_written_data(Filesystem& filesystem, InodeId id, uint64_t w
 
 // A copy does not show O_SYNC. EOPNOTSUPP makes the kernel use WRITE requests, which do.
 Task<Result<>> check_copy_target(Filesystem& filesystem, InodeId id) {
-  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id));
+  const std::optional<uint64_t> offset = CO_TRY(co_await filesystem.read_lost_offset(id, 0));
   co_return offset ? make_error(EOPNOTSUPP) : Result<>();
 }
 

@@ -25,6 +25,12 @@ TIMEOUT = 90
 HAS_FAULT = "--control" not in sys.argv
 
 
+def create_output(path: str) -> None:
+    """Creates a file that is one hole, or with --overwrite one that has written zeros."""
+    write_file(path, bytes(len(DATA)) if "--overwrite" in sys.argv else b"")
+    os.truncate(path, len(DATA))
+
+
 def run_job(path: str, connection: Connection) -> None:
     variant = os.path.basename(path)
     descriptor = os.open(path, os.O_RDWR)

@@ -4,8 +4,8 @@ Each job on node 1 stores to a shared mapping, and its daemon crashes. After the
 the stored range, and exits with status 0 if that succeeds:
 - `unlinked` calls pread on its unlinked scratch file.
 - `named` calls pread on a file with a name.
-- `load` loads from its mapping, after another process of the node has loaded the page. It
-  is a known issue, which only its own scenario runs.
+- `load` loads from its mapping, after another process of the node has loaded the page. Only
+  its own scenarios run it: for written blocks, it is a known issue.
 --control omits the crash.
 """
 
@@ -46,10 +46,11 @@ def load_pages(path: str, connection: Connection) -> None:
     connection.recv()
 
 
-def main(variants: tuple[str, ...] = ("unlinked", "named")) -> int:
+def main(variants: tuple[str, ...] = ("unlinked", "named"), has_holes: bool = False) -> int:
     with ControlledCluster(2) as cluster:
         for name in variants:
-            write_file(cluster.get_path(1, name), bytes(len(DATA)))
+            write_file(cluster.get_path(1, name), b"" if has_holes else bytes(len(DATA)))
+            os.truncate(cluster.get_path(1, name), len(DATA))
         jobs = {name: start_process(run_job, cluster.get_path(1, name)) for name in variants}
         if "--control" not in sys.argv:
             cluster.control_node(1, "crash")
