@@ -10,8 +10,9 @@ mostly under the same name. For those in no row of this table, no fix has been b
 | State of the fix | Scenarios |
 |---|---|
 | **Caused by the fix of a worse bug** | `dirty_mappings_delay_size_inflation`, `extension_fails_page_read`, `late_exit_blocks_rewritten_file`, `idle_exit_blocks_repaired_file`, `freeze_delays_reclaim`, `waiting_exit_leaves_stale_page`, `uninspectable_root_chown_gives_eperm`, `damaged_record_0_prevents_mount`, `long_disk_outage_beside_one_lost_node_gives_eio`, `old_release_fails_shared_ring_write` |
-| **Tried, and failed or undone** | [`kill_during_exit_hides_lost_stores`](bugs/exec_hides_lost_stores.md), [`lost_lock_holder_uses_older_mount`](bugs/lost_lock_holder_uses_new_mount.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
+| **Tried, and failed or undone** | [`lost_lock_holder_uses_older_mount`](bugs/lost_lock_holder_uses_new_mount.md), `kills_exhaust_small_converted_volume`, `contended_exchange_gives_estale`, [`crash_tears_large_synchronized_mapping`](bugs/crash_tears_large_mapping.md), `slow_disk_starves_directory_writers`, [`queued_ring_append_gives_eintr`](bugs/queued_ring_append_eintr.md) |
 | **Argued to have no fix** | `noappend_write_is_appended`, `lmdb_writemap_loses_commits`, `plain_mount_accepts_copy_of_old_volume`, `format_1_snapshot_device_serves_other_file`, `directory_lock_has_several_holders`, `getlk_reports_pid_of_ofd_lock`, `rejoining_node_refuses_new_owner`, `overlay_hard_link_estale`, `disk_outage_beside_lost_node_gives_eio`, `consecutive_failures_exceed_stall_bound` |
+| **Narrowed** to stores that overwrite written blocks, for which [no fix is known](mapped-holes.md) | [`kill_during_exit_hides_lost_stores`](bugs/kill_during_exit_hides_lost_stores.md), `many_dirty_mappings_exit_early`, `load_after_lost_stores`, `exit_precedes_mark_of_lost_stores` |
 | **Narrowed** | `concurrent_renames_detach_mount`, `rootless_overlay_link_admits_former_owner`, `store_beside_punch_fails_fsync`, `format_1_misses_overwritten_program` |
 | **Narrowed:** a pause of the whole disk adds its length | [`stall_across_disk_pause`](bugs/stall_across_disk_pause.md), [`stall_across_disk_pause_and_kill`](bugs/stall_across_disk_pause_and_kill.md) |
 
@@ -25,18 +26,19 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   [cannot end a mark](bugs/header_patch_ends_loss_mark.md). Files that 1.3.0 has converted follow their directory's durability.
 - After [another job's `fsync`](bugs/foreign_fsync_hides_lost_stores.md), the mark of lost stores can follow the exit by one commit. A job that [calls `execve`](bugs/exec_then_crash_hides_lost_stores.md) on an evicted node does not wait for the rejoin if it is uninspectable, or another process there has the file open.
 - After `umount --force --lazy`, lost stores are not recorded if the job exits before the scan, the scan takes over 5 s, or the daemon lacks root.
+- A snapshot shows zeros for [lost holes](mapped-holes.md#what-remains), and release 1.3.1 drops their mark after a rollback.
 - From reading: `DroppedPageMonitor` records no second loss while one is unreported, and `reject_close()` does not wait for queued write-backs.
 - From reading: in an outdated bucket, `verify_count()` can drop a current name of a hard-linked file that changes during the repair.
 - From reading: `TableExtender::remove_extensions()` can change a frozen volume, after over 24,000 open orphans on one node.
 - The data of a direct read into a shared mapping reaches other nodes up to 1 s late, and gives `EIO` if a thread uses the buffer meanwhile. It is
-  [lost silently](bugs/slow_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
+  [lost silently](bugs/hidden_ring_read_into_mapping_lost.md) in narrow cases. A scan of `/proc` that [blocks](bugs/threaded_munmap_loses_stores.md) can mark a file needlessly.
 - The [rename of a directory](bugs/remote_directory_rename_publishes_loss.md) publishes lost stores until their node or its adopter has recorded them, and through older hard links of 1.3.0.
   A process that exits without checking `close` [can learn nothing](bugs/exit_hides_lost_stores.md) of a loss, and readers get no error in [narrow cases](bugs/unchecked_descriptor_hides_lost_stores.md), or [beyond 256 dirty files](bugs/lost_stores_readable_before_rejoin.md).
 - The `stat` of a closed file that gets no CPU from before a crash of the daemon until after the next `open` [can zero](cached-size.md#what-remains) newer records.
 - A member of 1.2.1 ignores the [claim](reference-claims.md) of a restarting daemon, and can free its open orphans if it runs out of space or the rejoin takes over 25 s.
 - A process that loses stores in `munmap` is not signaled if another one loaded the pages, and it opened the file before a live upgrade or a restart of the daemon. Its file then gives `EIO`.
   An uninspectable `sendfile` can read the page that [`munmap` waits for](bugs/munmap_after_lease_expiry.md) after that has become stale.
-- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, [on starved CPUs](bugs/crash_tears_large_mapping.md), on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file if its pages are not watched.
+- Unconfirmed stores [can tear](bugs/crash_tears_stores.md) in a crash: above 4 MiB, [after 10 s without a write-back](bugs/starved_worker_tears_mapping.md), on a [full volume](bugs/sqlite_wal_loses_commits.md), and in an unlocked file if its pages are not watched.
 - A node that has opened SQLite's index only with `O_RDONLY`, [starts no recovery](bugs/sqlite_read_only_reader_misses_commit.md) of a dead writer's commit, and gets an error.
 - Before Linux 6.16, the write-back barrier gives up after 250 ms if the holder of the kernel's inode lock may be waiting for
   it. If that thread was only starved, its write-backs are lost, and reported ([mappings](coherent-mappings.md#limits-that-remain)).

@@ -19,8 +19,6 @@ One store, an `msync` and a pass over a mapping of 64 MiB then took 46 to 55 ms 
 **Cost:** Such a flush takes one request per dirty page, up to 1,024, instead of one per run (counted).
 
 **On starved CPUs,** smaller sets tear too. While the host took about 40% of the CPU time, `crash_tears_large_mapping` and `crash_tears_synchronized_mapping` each tore one of 16 files in a run of all tests, and the second did once in 137 rounds on `e041bca3`, and in none of 144 on `303f9bd6`.
-The probable cause is `kCollectionTimeout`: after 250 ms without a write-back, `PageWriter` assumes a deadlock with `ftruncate`, and commits a part. That was not traced, and no fix was tried.
-One could apply the timeout only while the thread of the pass is asleep.
+That is [fixed](starved_worker_tears_mapping.md).
 
-**Test:** `crash_tears_large_mapping.py`, `crash_tears_synchronized_mapping.py` and `crash_tears_large_synchronized_mapping.py` in `known_issues/data/`. The first two usually pass and count as skipped,
-so CI would not notice the loss of the fix above.
+**Test:** `crash_tears_large_mapping.py` and `crash_tears_synchronized_mapping.py` in `regressions/mapping/`, and the expected failure `crash_tears_large_synchronized_mapping.py`.

@@ -77,9 +77,7 @@ TEST_F(PageWriterTest, FlushKeepsOnePageUnderWriteBackUntilItsSingleWrite) {
   EXPECT_EQ(data.wait_for(100ms), std::future_status::timeout);
   unblock_calls();
   EXPECT_TRUE(data.get() == expected);
-  if (get_probe_count("fuse.page_collection_timed_out") == 0) {
-    EXPECT_EQ(call_on_loop([&] { return filesystem_.get_call_count("write"); }), 1);
-  }
+  EXPECT_EQ(call_on_loop([&] { return filesystem_.get_call_count("write"); }), 1);
 }
 
 TEST_F(PageWriterTest, ReadOnlyMappingPinsNothing) {

@@ -63,6 +63,10 @@ class PageInvalidator {
   [[nodiscard]] bool is_collecting(KernelInodeId inode) const;
   // Makes is_collecting(), which is true, false until the invalidations of `inode` have finished.
   void stop_collecting(KernelInodeId inode) { invalidations_.at(inode).is_stalled = true; }
+  // While this is true, the kernel sends no write-back of `inode`.
+  [[nodiscard]] bool is_truncating(KernelInodeId inode) const {
+    return truncating_inodes_.contains(inode);
+  }
   // Resumes at `deadline`, or earlier if is_collecting() may have become false.
   Suspension wait_for_pass(TimePoint deadline) { return pass_finished_.wait_until(deadline); }
   // Each withheld range blocks up to two threads, and the other invalidations need some too.

@@ -12,27 +12,32 @@ constexpr Duration kSpliceTimeout = 1s;
 
 }  // namespace
 
-Task<std::optional<PagePipe>> PageSplicer::splice_pages(KernelInodeId inode,
-                                                        std::vector<FileRange> ranges) {
+Task<Result<PagePipe>> PageSplicer::splice_pages(KernelInodeId inode,
+                                                 std::vector<FileRange> ranges) {
   const auto last_job = last_jobs_.find(inode);
-  if ((last_splice_ && !last_splice_->is_finished()) ||
-      (last_job == last_jobs_.end() ? last_jobs_.size() == kMaxDescriptorCount
-                                    : last_job->second->get_result().error_code == EPERM)) {
-    co_return std::nullopt;
+  if (last_job == last_jobs_.end() ? last_jobs_.size() == kMaxDescriptorCount
+                                   : last_job->second->get_result().error_code == EPERM) {
+    co_return make_error(EPERM);
+  }
+  if (last_splice_ && !last_splice_->is_finished()) {
+    co_return make_error(ETIMEDOUT);
   }
   std::optional<PagePipe> pipe = PagePipe::create();
   if (!pipe) {
-    co_return std::nullopt;
+    co_return make_error(EMFILE);
   }
   const auto write_end = std::make_shared<FileDescriptor>(std::move(pipe->write_end));
   const std::shared_ptr<WorkerJob> job = last_splice_ = last_jobs_[inode] = worker_.start_job(
       {WorkerJobKind::kSplicePages, inode}, {.ranges = std::move(ranges)}, write_end);
   if (!co_await job->wait_until(loop_.get_time() + kSpliceTimeout)) {
     count_probe("fuse.page_splice_timed_out");
-    co_return std::nullopt;
+    co_return make_error(ETIMEDOUT);
   }
   pipe->write_end = std::move(*write_end);
-  co_return job->get_result().error_code == 0 ? std::move(pipe) : std::nullopt;
+  if (const int error_code = job->get_result().error_code; error_code != 0) {
+    co_return make_error(error_code);
+  }
+  co_return std::move(*pipe);
 }
 
 Task<std::vector<uint64_t>> PageSplicer::select_dirty_pages(KernelInodeId inode,

@@ -15,9 +15,9 @@ class PageSplicer {
  public:
   PageSplicer(EventLoop& loop, MountWorker& worker) : loop_(loop), worker_(worker) {}
 
-  // Returns a pipe with the pages of `ranges`, which are under write-back and fit into it, or
-  // nothing after a failure. Only one call may run at a time.
-  Task<std::optional<PagePipe>> splice_pages(KernelInodeId inode, std::vector<FileRange> ranges);
+  // Returns a pipe with the pages of `ranges`, which are under write-back and fit into it. Fails
+  // with ETIMEDOUT while the worker is slow. Only one call may run at a time.
+  Task<Result<PagePipe>> splice_pages(KernelInodeId inode, std::vector<FileRange> ranges);
   // Returns those of `offsets` at which the page cache has a dirty page.
   Task<std::vector<uint64_t>> select_dirty_pages(KernelInodeId inode,
                                                  std::vector<uint64_t> offsets);

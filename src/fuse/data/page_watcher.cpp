@@ -138,14 +138,16 @@ Task<> PageWatcher::watch_write_backs() {
       size += range.end - range.begin;
     }
     static_assert(Filesystem::kMaxTransferSize <= PagePipe::kCapacity);
-    const std::optional<PagePipe> pipe = co_await services_.splicer->splice_pages(inode, ranges);
+    const Result<PagePipe> pipe = co_await services_.splicer->splice_pages(inode, ranges);
     std::optional<PageReference> reference;
     if (pipe && services_.writable_pages.has_pinned_pages(inode)) {
       reference = references_.add_pages(*pipe, page_count, size);
     }
+    // A worker without a CPU must not make the stores tear. DroppedPageMonitor covers those pages.
+    const bool may_drop_pages = reference || (!pipe && pipe.error().code == ETIMEDOUT);
     for (size_t count = ranges.size(); count > 0; --count) {
       add_pages(write_backs_.front(), reference);
-      services_.writable_pages.receive_write_back(write_backs_.front(), reference.has_value());
+      services_.writable_pages.receive_write_back(write_backs_.front(), may_drop_pages);
       write_backs_.pop_front();
     }
     if (const auto oldest = references_.take_excess_pipe(kMaxPipeCount)) {

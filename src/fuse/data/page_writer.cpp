@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include "base/log.h"
 #include "base/probe.h"
+#include "fuse/host/process_scan.h"
 #include "runtime/combinators.h"
 
 namespace rollfs {
@@ -11,8 +13,12 @@ namespace {
 // Concurrent writes share a commit.
 constexpr size_t kMaxConcurrentWriteCount = 16;
 // While a thread waits in fuse_set_nowrite() for the withheld reply, as ftruncate() does, the
-// kernel sends no further write-back. No request shows that deadlock.
-constexpr Duration kCollectionTimeout = 250ms;
+// kernel sends no further write-back. No request shows that deadlock, so /proc is searched for such
+// a thread after each such interval without a write-back.
+constexpr Duration kDeadlockScanInterval = 250ms;
+// These end a deadlock that no scan finds. The second applies if a scan omits some threads.
+constexpr Duration kCollectionTimeout = 10s;
+constexpr Duration kUninspectedCollectionTimeout = 2s;
 constexpr Duration kCollectionPollInterval = 5ms;
 
 bool fits_one_commit(size_t page_count) {
@@ -21,16 +27,16 @@ bool fits_one_commit(size_t page_count) {
 
 }  // namespace
 
-PageWriter::PageWriter(EventLoop& loop, FuseChannel channel, InodeTable& table,
+PageWriter::PageWriter(WorkerThreads& workers, FuseChannel channel, InodeTable& table,
                        PageInvalidator& pages, StoreErrors& errors,
                        std::function<void(KernelInodeId)> forget_inode)
-    : loop_(loop),
+    : workers_(workers),
       channel_(channel),
       table_(table),
       page_invalidator_(pages),
       errors_(errors),
       forget_inode_(std::move(forget_inode)),
-      write_tasks_(loop) {}
+      write_tasks_(loop_) {}
 
 void PageWriter::detach_filesystem() {
   write_tasks_.cancel_all();
@@ -237,19 +243,50 @@ Task<> PageWriter::wait_for_inode(KernelInodeId inode) {
   }
 }
 
-// Returns when no invalidation adds to the queued pages, or they exceed one commit.
+bool PageWriter::poll_deadlock_scan(TimePoint min_time) {
+  DeadlockScan& scan = deadlock_scan_;
+  if (scan.job && !scan.job->is_finished()) {
+    return false;
+  }
+  if (scan.start_time >= min_time && *scan.has_found_thread) {
+    return true;
+  }
+  if (const TimePoint now = loop_.get_time();
+      scan.start_time < min_time || now >= scan.start_time + kDeadlockScanInterval) {
+    const auto result = std::make_shared<bool>(false);
+    scan = {now, workers_.start_unblocking_job([result] {
+              *result = has_thread_that_blocks_write_backs();
+            }),
+            result};
+  }
+  return false;
+}
+
+// Returns when no invalidation adds to the queued pages, or they exceed one commit. A commit of a
+// part can tear the stores, so the mere absence of write-backs, as on starved CPUs, is no reason.
 Task<> PageWriter::collect_pages(KernelInodeId inode, const WriteQueue& queue) {
-  TimePoint deadline = loop_.get_time() + kCollectionTimeout;
+  static const Duration timeout =
+      can_find_blocked_write_backs() ? kCollectionTimeout : kUninspectedCollectionTimeout;
+  TimePoint progress_time = loop_.get_time();
   for (size_t page_count = queue.pages.size();
        page_invalidator_.is_collecting(inode) && fits_one_commit(queue.pages.size());) {
+    const TimePoint now = loop_.get_time();
     if (std::exchange(page_count, queue.pages.size()) != queue.pages.size()) {
-      deadline = loop_.get_time() + kCollectionTimeout;
-    } else if (loop_.get_time() >= deadline) {
-      count_probe("fuse.page_collection_timed_out");
+      progress_time = now;
+    }
+    const bool has_timed_out = now >= progress_time + timeout;
+    if (has_timed_out) {
+      log_warning("committing a part of the stores to inode {}: its write-backs have stopped",
+                  table_.get_inode(inode).id.number);
+    }
+    if (const TimePoint scan_time = progress_time + kDeadlockScanInterval;
+        has_timed_out || (now >= scan_time && (page_invalidator_.is_truncating(inode) ||
+                                               poll_deadlock_scan(scan_time)))) {
+      count_probe("fuse.page_collection_stopped");
       page_invalidator_.stop_collecting(inode);
       break;
     }
-    co_await page_invalidator_.wait_for_pass(loop_.get_time() + kCollectionPollInterval);
+    co_await page_invalidator_.wait_for_pass(now + kCollectionPollInterval);
   }
 }
 

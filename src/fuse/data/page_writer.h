@@ -15,7 +15,7 @@ namespace rollfs {
 class PageWriter {
  public:
   // `forget_inode` lowers a lookup count by one.
-  PageWriter(EventLoop& loop, FuseChannel channel, InodeTable& table, PageInvalidator& pages,
+  PageWriter(WorkerThreads& workers, FuseChannel channel, InodeTable& table, PageInvalidator& pages,
              StoreErrors& errors, std::function<void(KernelInodeId)> forget_inode);
 
   void attach_filesystem(Filesystem& filesystem) { filesystem_ = &filesystem; }
@@ -82,6 +82,16 @@ class PageWriter {
     uint64_t departure_batch = 0;  // The last one that precedes a record_departure().
   };
 
+  // All files share it, so that a slow node does not start a thread for each.
+  struct DeadlockScan {
+    TimePoint start_time = TimePoint::min();
+    std::shared_ptr<WorkerThreads::Job> job;
+    std::shared_ptr<bool> has_found_thread;
+  };
+
+  // True if a scan that has started since `min_time` shows that the kernel withholds write-backs.
+  // Otherwise starts the next one, if that is due.
+  bool poll_deadlock_scan(TimePoint min_time);
   void queue_page(KernelInodeId inode, uint64_t offset, ByteSpan data);
   void send_reply_after_loss(KernelInodeId inode, const DeferredReply& reply);
   Task<> check_loss(KernelInodeId inode, std::optional<DeferredReply> reply);
@@ -98,7 +108,8 @@ class PageWriter {
   Task<Result<>> write_pages(KernelInodeId inode, const Pages& pages);
   Task<Result<>> write_run(KernelInodeId inode, PageRun run);
 
-  EventLoop& loop_;
+  WorkerThreads& workers_;
+  EventLoop& loop_ = workers_.get_reactor().get_environment().loop;
   FuseChannel channel_;
   InodeTable& table_;
   PageInvalidator& page_invalidator_;
@@ -109,6 +120,7 @@ class PageWriter {
   std::map<KernelInodeId, WriteQueue> queues_;
   uint64_t last_batch_ = 0;
   WaitQueue batch_finished_;
+  DeadlockScan deadlock_scan_;
   std::set<KernelInodeId> checked_inodes_;  // By check_loss(). Each holds one lookup count.
   size_t checked_close_count_ = 0;          // By fail_close().
   TaskScope write_tasks_;

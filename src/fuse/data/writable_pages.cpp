@@ -173,7 +173,7 @@ bool WritablePages::is_idle() const {
          });
 }
 
-void WritablePages::receive_write_back(const Request& request, bool is_watched) {
+void WritablePages::receive_write_back(const Request& request, bool may_drop_pages) {
   const KernelInodeId inode = request.header.nodeid;
   File* file = find_file(inode);
   const PageState state = file == nullptr ? PageState::kNone : file->state;
@@ -188,7 +188,8 @@ void WritablePages::receive_write_back(const Request& request, bool is_watched) 
   }
   check_punched_pages(*file, request);
   // Dropping an unwatched page would fail each msync() of a process that makes direct reads.
-  if (is_watched ? file->data_end <= Filesystem::kMaxAtomicStoreSize : is_shared_memory(*file)) {
+  if (may_drop_pages ? file->data_end <= Filesystem::kMaxAtomicStoreSize
+                     : is_shared_memory(*file)) {
     start_flush(*file);  // Collects the other dirty pages for the same commit.
   }
   services_.writer.queue_write_back(request, file->data_end);

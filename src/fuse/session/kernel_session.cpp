@@ -33,7 +33,7 @@ KernelSession::KernelSession(Reactor& reactor, FuseChannel channel, SharedState&
           },
           [this](KernelInodeId inode) { return writable_pages_.may_have_stores(inode); }),
       store_errors_(loop_, workers_, table_, options_.device_number),
-      page_writer_(loop_, channel, table_, page_invalidator_, store_errors_,
+      page_writer_(workers_, channel, table_, page_invalidator_, store_errors_,
                    [this](KernelInodeId inode) { references_.forget_inode(inode, 1); }),
       write_back_barrier_(loop_, channel, workers_, requests_),
       writable_pages_(

@@ -4,4 +4,4 @@ import runpy
 import sys
 
 sys.argv.append("--large")
-runpy.run_module("known_issues.data.crash_tears_synchronized_mapping", run_name="__main__")
+runpy.run_module("regressions.mapping.crash_tears_synchronized_mapping", run_name="__main__")

@@ -7,8 +7,8 @@ The source is a second volume whose disk pauses. Each job hides its read in anot
 - `registered_file`: the source has none.
 - `closed_source`: the same, without a registration.
 Another node calls stat on each target, and the node of the targets writes back a large mapping. The
-pages of the `old` jobs have then been watched for 7 s, and the node can keep them. It releases those
-of the `young` jobs without a scan, so their fsync must fail. That needs a sign of the source.
+pages of the `old` jobs have then been watched for 7 s, and the node can keep them. It releases
+those of the `young` jobs without a scan, so their fsync must fail. That needs a sign of the source.
 """
 
 import ctypes

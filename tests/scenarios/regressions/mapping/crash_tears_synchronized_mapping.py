@@ -14,7 +14,7 @@ ROUND_COUNT = 1 if "--control" in sys.argv else 12
 def main() -> int:
     if "--control" not in sys.argv:
         sys.argv.append("--msync")
-    scenario = importlib.import_module("known_issues.data.crash_tears_large_mapping")
+    scenario = importlib.import_module("regressions.mapping.crash_tears_large_mapping")
     return int(any(scenario.main() for _ in range(ROUND_COUNT)))
 
 
