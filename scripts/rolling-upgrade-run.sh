@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Under `bench farm` and `bench history`, takes a temporary local cluster from the old binary to the
-# new one and back, with a finalize and a rollback. Then upgrades it again, converts it to disk
-# format 2 across a kill, and runs `upgrade cluster` across a crash. docs/bench.md has the checks.
+# new one and back, with a finalize and a rollback. Then upgrades it again, kills the
+# coordinator, and runs `upgrade cluster` across a crash. docs/bench.md has the checks.
 # Usage: [NODES=64] [METHOD=live|remount] [SCALE=1] [RATE=5000] [HISTORY=1|0] [TREE=DIRECTORY] \
 #          rolling-upgrade-run.sh OLD_EXECUTABLE NEW_EXECUTABLE OUTPUT_DIRECTORY
 # SCALE, RATE, HISTORY_INTERVAL and MOUNT_OPTIONS are as in chaos-run.sh. TREE, by default
@@ -96,26 +96,15 @@ describe_tree() (
   } | sort
 )
 
-# Kills the coordinator, which runs the conversion, and sets `killed_node` to its index.
-convert_with_kill() {
+# Kills and restarts the coordinator, and sets `killed_node` to its index.
+kill_coordinator() {
   killed_node=0
   until has_status "$killed_node" .is_coordinator; do
     ((++killed_node < node_count)) || fail "no node is the coordinator"
   done
-  local observer=$(((killed_node + 1) % node_count)) daemon_pid start_time
-  daemon_pid=$(get_status "$killed_node" .pid)
-  print_progress "finalize --format 2"
-  "$rollfs" upgrade finalize "$cluster_directory/mnt/$observer" --format 2 &
-  workload_pids[conversion]=$!
-  wait_until grep -q 'converting the records' "$cluster_directory/logs/node-$killed_node.log"
-  sleep 0.3
-  start_time=$EPOCHREALTIME
-  kill -STOP "$daemon_pid" # The next command takes a while to start.
+  local start_time=$EPOCHREALTIME
   print_progress "killing node $killed_node"
   "$rollfs" cluster node "$cluster_directory" "$killed_node" kill
-  ! grep -q 'format 2 is complete' "$cluster_directory/logs/node-$killed_node.log" ||
-    problems+="the conversion ended before the kill; use a larger TREE"
-  wait_for_workload conversion || fail "the conversion failed"
   "$rollfs" cluster node "$cluster_directory" "$killed_node" start --binary "$installed_rollfs"
   record_outage "$killed_node" "$start_time" true
 }
@@ -143,8 +132,6 @@ upgrade_cluster_with_crash() {
   for ((index = 0; index < node_count; ++index)); do
     [[ /proc/$(get_status "$index" .pid)/exe -ef $installed_rollfs ]] ||
       fail "node $index does not run $installed_rollfs"
-    has_status "$index" '.disk_format == 2 and .conversion_percent == null' ||
-      fail "node $index does not report disk format 2"
   done
 }
 
@@ -165,10 +152,7 @@ list_unexplained_errors() {
     "${reports[@]}"
 }
 
-# The rollback and the conversion need disk format 1, which is the only one before 1.3.0.
-format_options=()
-[[ $("$old_rollfs" mkfs --help) != *--format* ]] || format_options=(--format 1)
-start_cluster "$node_count" --binary "$old_rollfs" "${format_options[@]}"
+start_cluster "$node_count" --binary "$old_rollfs"
 install_binary
 print_progress "copying the tree"
 create_tree
@@ -194,7 +178,7 @@ replace_binaries "$old_rollfs" downgrade 1
 replace_binaries "$installed_rollfs" second-upgrade 1
 change_version finalize
 problems=$(grep -E '^[-0-9]+ [0-9:.]+ (warning|error): ' "$cluster_directory"/logs/node-*.log || true)
-convert_with_kill
+kill_coordinator
 upgrade_cluster_with_crash
 kill -USR1 "${workload_pids[farm]}" || fail "bench farm ended before the last step; see farm.json"
 

@@ -7,7 +7,6 @@ readonly target_name=iqn.2027-01.invalid.rollfs:farm
 readonly subsystem_name=nqn.2027-01.invalid.rollfs:farm
 readonly first_portal=198.18.0.101 second_portal=198.18.0.102
 readonly gateway=198.18.0.1 second_gateway=198.18.0.3
-readonly slow_sector=15000000
 
 wait_until() {
   local _
@@ -61,15 +60,6 @@ start_lio() {
 }
 
 # A write to one sector, which a new volume does not use, takes 10 s.
-start_slow_lio() {
-  dmsetup create slow --noudevsync <<TABLE
-0 $slow_sector linear /dev/vda 0
-$slow_sector 1 delay /dev/vda $slow_sector 0 /dev/vda $slow_sector 10000
-$((slow_sector + 1)) 1000000 linear /dev/vda $((slow_sector + 1))
-TABLE
-  start_lio /dev/dm-0
-}
-
 # For a backing store that holds a write. Writeback throttling would delay all others behind it. The
 # target closes the first session of guest 1 after 6 s of silence.
 start_holding_lio() {
@@ -77,14 +67,6 @@ start_holding_lio() {
   echo 0 >/sys/block/vda/queue/wbt_lat_usec
   start_lio
   echo 3 | tee "$access/attrib/nopin_timeout" "$access/attrib/nopin_response_timeout"
-}
-
-write_slow_sector() {
-  yes written | dd of=/dev/farm seek=$slow_sector count=1 iflag=fullblock oflag=direct
-}
-
-is_slow_sector_written() {
-  dd if=/dev/vda skip=$slow_sector count=1 iflag=direct | grep -q written
 }
 
 start_tgt() {

@@ -395,18 +395,6 @@ run_multipath() {
 has_replayed_log() { grep -q 'replayed the log' "$directory"/node?.log; }
 
 # On disk format 1, the replay must wait for a running write of the evicted node.
-run_slow_write() {
-  start_guests start_slow_lio connect_iscsi 512
-  create_cluster '' '--format 1'
-  start_job 1 write_slow_sector >/dev/null
-  sleep 1
-  start_job 0 'rollfs node evict /mnt guest1:/mnt' >/dev/null
-  wait_until 30 has_replayed_log
-  try_on "$target" is_slow_sector_written >/dev/null ||
-    fail "the log was replayed while a write of the evicted node was in progress"
-  wait_until 60 is_cluster_complete
-}
-
 # Usage: create_late_write_cluster CONNECT_FUNCTION
 create_late_write_cluster() {
   local index
@@ -667,7 +655,7 @@ run_nvmet() { run_refusal_test start_nvmet connect_nvme; }
 (($# > 0)) || fail "usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO...]"
 output_directory=$(realpath -m "$1")
 shift
-(($# > 0)) || set -- iscsi iscsi-4k multipath slow-write late-writes slow-election stale-key \
+(($# > 0)) || set -- iscsi iscsi-4k multipath late-writes slow-election stale-key \
   failed-path offline cloned-host volatile-cache nfs fuse-test tgt nvmet
 for scenario; do
   declare -F "run_${scenario//-/_}" >/dev/null || fail "unknown scenario $scenario"

@@ -3,7 +3,7 @@ include(GoogleTest)
 add_layer(support rollfs_runtime GTest::gmock)
 add_layer(sim rollfs_runtime)
 add_layer(sim_disk rollfs_sim rollfs_disk_server rollfs_format)
-add_layer(sim_cluster rollfs_sim_disk rollfs_frontend rollfs_fsck)
+add_layer(sim_cluster rollfs_sim_disk rollfs_frontend rollfs_fsck rollfs_support)
 target_compile_definitions(rollfs_sim_cluster
                            PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
 add_layer(fuzz_targets rollfs_daemon rollfs_sim_cluster rollfs_support)
@@ -44,7 +44,6 @@ if(ROLLFS_SANITIZERS MATCHES fuzzer-no-link)
 endif()
 
 add_release(1.2.0)
-add_release(1.2.1)
 add_release(1.3.0)
 add_release(1.3.1)
 

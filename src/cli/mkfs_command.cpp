@@ -44,10 +44,8 @@ void add_mkfs_command(CLI::App& app, CommandAction& action) {
   add_parsed_option(*command, "--max-protocol", arguments->options.max_protocol, parse_version,
                     "Start at an older protocol version, so that older nodes can join")
       ->type_name("MAJOR.MINOR");
-  command
-      ->add_option("--format", arguments->options.format,
-                   "Disk format (default 2); releases before 1.3.0 need 1")
-      ->check(CLI::Range(1U, kNewestFormat));
+  command->add_option("--format", arguments->options.format, "Disk format")
+      ->check(CLI::IsMember({kNewestFormat}));
   command->footer("Example:\n  rollfs mkfs tcp://127.0.0.1:7600");
   bind_action(*command, action, run_mkfs, arguments);
 }

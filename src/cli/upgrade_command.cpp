@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/upgrade_cluster_command.h"
+#include "cli/upgrade_convert_command.h"
 #include "cli/upgrade_node_command.h"
 #include "monitor/text_format.h"
 #include "node/control/cluster_commands.h"
@@ -43,10 +44,10 @@ void print_step(std::string_view name, const Json& step, std::string_view missin
   }
 }
 
-// Release 1.2.1 reports no format.
+// A daemon of an earlier release can serve format 1, and that of 1.2.1 reports no format.
 std::string describe_disk_format(const Json& status) {
   if (status.value("disk_format", 1) == 1) {
-    return "1 (no data checksums; `upgrade finalize --format 2` adds them, and forbids a rollback)";
+    return "1 (release 1.4 needs `upgrade finalize --format 2` under 1.3.1 first)";
   }
   const Json& percent = status.at("conversion_percent");
   return percent.is_null() ? "2" : fmt::format("2 ({}% converted)", percent.get<int>());
@@ -72,16 +73,16 @@ Result<> run_status(const UpgradeArguments& arguments) {
   }
   fmt::print("\n");
   print_step("finalize", status.at("finalize"), "a newer");
-  if (status.value("disk_format", 1) == 1) {
-    print_step("rollback", status.at("rollback"), "an older");
-  } else {
-    fmt::print("rollback: not possible with disk format 2\n");
-  }
+  // A daemon of release 1.3.1 offers protocol 1.2, which cannot use format 2.
+  const Json& rollback = status.at("rollback");
+  const bool is_retired = !rollback.is_null() && rollback.at("target") == "1.2";
+  print_step("rollback", is_retired && status.value("disk_format", 1) == 2 ? Json() : rollback,
+             "an older");
   return {};
 }
 
 // The conversion continues without this process, and while its node rejoins or restarts.
-Result<> convert_volume(const std::string& mountpoint) {
+Result<> convert_mounted_volume(const std::string& mountpoint) {
   TRY(call_daemon(mountpoint, {{"command", kEnableFormat2Command}}, kClusterCommandTimeout));
   std::string last_description;
   for (Duration absence{};; std::this_thread::sleep_for(kProgressInterval)) {
@@ -128,7 +129,7 @@ Result<> run_version_change(std::string_view command, const UpgradeArguments& ar
   } else {
     fmt::print("changed the protocol from {} to {}\n", previous, active);
   }
-  return arguments.format ? convert_volume(arguments.mountpoint) : Result<>();
+  return arguments.format ? convert_mounted_volume(arguments.mountpoint) : Result<>();
 }
 
 void add_status_subcommand(CLI::App& parent, CommandAction& action) {
@@ -151,7 +152,7 @@ void add_version_change_options(CLI::App& command, CommandAction& action,
     command
         .add_option(
             "--format", arguments->format,
-            "Also convert the volume to this disk format, after which no rollback is possible")
+            "While all nodes run release 1.3.1: also convert the volume to this disk format")
         ->check(CLI::IsMember({kNewestFormat}));
   }
   command.footer(fmt::format("Example:\n  rollfs upgrade {} /mnt/farm", command.get_name()));
@@ -163,11 +164,13 @@ void add_version_change_options(CLI::App& command, CommandAction& action,
 }  // namespace
 
 void add_upgrade_command(CLI::App& app, CommandAction& action) {
-  CLI::App* parent = app.add_subcommand("upgrade", "Upgrade a cluster while it stays mounted");
+  CLI::App* parent =
+      app.add_subcommand("upgrade", "Upgrade a mounted cluster, or convert an unmounted volume");
   parent->require_subcommand(1);
   add_status_subcommand(*parent, action);
   add_upgrade_node_command(*parent, action);
   add_upgrade_cluster_command(*parent, action);
+  add_upgrade_convert_command(*parent, action);
   add_version_change_options(
       *parent->add_subcommand("finalize",
                               "Raise the protocol version, once every node supports it"),

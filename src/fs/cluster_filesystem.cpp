@@ -124,14 +124,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
     co_return co_await log_.checkpoint();
   }
 
-  Task<Result<>> checkpoint_log() override {
-    if (!is_running_) {
-      return make_error(EBUSY, "its filesystem is starting or stopping");
-    }
-    return log_.checkpoint();
-  }
-
   Task<Result<>> convert_records() override {
+    CO_TRY(co_await space_.get_groups().audit_groups());
     CO_TRY(co_await convert_unused_slots(volume_));
     co_return co_await converter_.convert_records();
   }

@@ -72,8 +72,6 @@ class ClusterFilesystem : public Filesystem {
   // Until the next view, uses no feature that `target` lacks. Returns once the log has no entry of
   // a version above it. Fails with EBUSY before start() has returned, and from stop() on.
   virtual Task<Result<>> prepare_version_change(ProtocolVersion target) = 0;
-  // Writes all committed changes home, and gives the log the format of the volume. Fails likewise.
-  virtual Task<Result<>> checkpoint_log() = 0;
   // See RecordConverter. Cancel these two before stop().
   virtual Task<Result<>> convert_records() = 0;
   virtual Task<Result<uint32_t>> read_conversion_percent() = 0;

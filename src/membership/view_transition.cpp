@@ -36,6 +36,9 @@ std::vector<SlotIndex> list_free_slots(const View& view, SlotIndex slot_count) {
 }
 
 void register_node(View& view, const Member& member) {
+  if (member.node_name == kUnregisteredNodeName) {
+    return;
+  }
   auto node =
       std::ranges::lower_bound(view.registered_nodes, member.node_name, {}, &RegisteredNode::name);
   if (node == view.registered_nodes.end() || node->name != member.node_name) {

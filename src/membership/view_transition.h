@@ -10,6 +10,9 @@
 
 namespace rollfs {
 
+// A member with this name leaves no registration, which could block a later version.
+inline constexpr std::string_view kUnregisteredNodeName = "(upgrade convert)";
+
 // Returns a copy of `view` with the next epoch, to be written by `writer_key`.
 View begin_next_view(const View& view, uint64_t writer_key);
 

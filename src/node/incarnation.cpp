@@ -126,6 +126,9 @@ Task<Result<>> Incarnation::join() {
   CO_TRY(co_await refresh_superblock(disk_, dependencies_.superblock));
   apply_secrets();
   CO_TRY(co_await disk_features_->repair_superblock());
+  if (!dependencies_.superblock.has_format_2 || dependencies_.superblock.is_converting) {
+    CO_TRY(co_await begin_conversion());
+  }
   CO_TRY(co_await protect_reused_log());
   if (dependencies_.options.restart || dependencies_.previous_key != 0) {
     filesystem_->start_grace_period();
@@ -147,13 +150,34 @@ Task<Result<>> Incarnation::start_filesystem() {
   if (is_snapshot()) {
     filesystem_->get_snapshots().tolerate_lost_table();
   }
+  CHECK(dependencies_.superblock.has_format_2);
   CO_TRY(co_await filesystem_->start());
-  if (!dependencies_.options.mount.is_snapshot) {  // Its writes would fill the memory.
-    conversion_.emplace(FormatConversion::Dependencies{dependencies_.environment.loop,
-                                                       dependencies_.superblock, *membership_,
-                                                       *disk_features_, *growth_, *filesystem_});
-  }
+  flag_poller_.spawn(follow_unverified_flag());
   co_return {};
+}
+
+// The node that ends a scrub tells no other.
+Task<> Incarnation::follow_unverified_flag() {
+  constexpr Duration kPollInterval = 30s;
+  while (dependencies_.superblock.has_unverified_data) {
+    co_await sleep_for(dependencies_.environment.loop, kPollInterval);
+    std::ignore = co_await disk_features_->refresh_flags();
+  }
+}
+
+// Only convert_volume() and a snapshot mount, whose writes stay in memory, find format 1. A node
+// that is admitted after the flag is durable reads it before it starts its filesystem.
+Task<Result<>> Incarnation::begin_conversion() {
+  const auto check_only_member = [this]() -> Result<> {
+    const std::shared_ptr<const View> view = membership_->get_view();
+    if (view->members.size() > 1 || !view->recoveries.empty()) {
+      return make_error(EBUSY, "another node has mounted the volume; unmount it and try again");
+    }
+    return {};
+  };
+  CO_TRY(check_only_member());
+  CO_TRY(co_await disk_features_->enable_format_2());
+  co_return check_only_member();
 }
 
 void Incarnation::create_upper_layers() {
@@ -202,9 +226,9 @@ void Incarnation::create_upper_layers() {
   rotation_.emplace(SecretRotation::Dependencies{dependencies_.environment,
                                                  dependencies_.superblock, *messenger_,
                                                  *membership_, *disk_features_});
-  growth_.emplace(VolumeGrowth::Dependencies{
-      dependencies_.environment.loop, get_volume_disk(), dependencies_.superblock, *messenger_,
-      *membership_, *locks_, [this] { return filesystem_->checkpoint_log(); }});
+  growth_.emplace(VolumeGrowth::Dependencies{dependencies_.environment.loop, get_volume_disk(),
+                                             dependencies_.superblock, *messenger_, *membership_,
+                                             *locks_});
 }
 
 void Incarnation::reset_inspection_handler() {
@@ -241,7 +265,7 @@ void Incarnation::apply_view(const std::shared_ptr<const View>& view) {
 }
 
 Task<Result<>> Incarnation::leave() {
-  conversion_.reset();
+  flag_poller_.cancel_all();
   growth_.reset();
   rotation_->cancel_rotation();
   co_await disk_.drain_cancelled_commands();  // Its writes must not outlast its lock.
@@ -356,9 +380,6 @@ void Incarnation::fill_status(NodeStatus& status) const {
   const Superblock& superblock = dependencies_.superblock;
   status.disk_format = superblock.get_format();
   status.has_unverified_data = superblock.has_unverified_data;
-  if (superblock.is_converting) {
-    status.conversion_percent = conversion_ ? conversion_->get_percent() : 0;
-  }
   status.remaining_lease = std::max(get_lease_expiry(), now) - now;
   status.locks = locks_->get_statistics();
   status.locks.messages_sent += file_locks_->get_message_count();

@@ -6,9 +6,9 @@
 
 #include "disk/suspendable_device.h"
 #include "file_locks/file_lock_manager.h"
+#include "fs/cluster_filesystem.h"
 #include "membership/membership.h"
 #include "node/admin/disk_features.h"
-#include "node/admin/format_conversion.h"
 #include "node/admin/secret_rotation.h"
 #include "node/admin/volume_growth.h"
 #include "node/log_damage_detector.h"
@@ -70,9 +70,6 @@ class Incarnation {
   [[nodiscard]] bool is_snapshot() const { return dependencies_.options.mount.is_snapshot; }
   SecretRotation& get_rotation() { return *rotation_; }
   VolumeGrowth& get_growth() { return *growth_; }  // Not after leave().
-  FormatConversion& get_conversion() {
-    return *conversion_;
-  }  // While it serves, except a snapshot.
   bool has_damaged_log() {
     return log_damage_.has_damaged_log(get_volume_disk(), membership_->get_view());
   }
@@ -92,7 +89,9 @@ class Incarnation {
   Task<> follow_secrets();
   void create_upper_layers();
   Task<Result<>> protect_reused_log();
+  Task<Result<>> begin_conversion();
   Task<Result<>> start_filesystem();
+  Task<> follow_unverified_flag();
   void apply_view(const std::shared_ptr<const View>& view);
   Task<Result<>> recover_slot(SlotIndex slot);
   Task<Result<>> prepare_version_change(ProtocolVersion target);
@@ -112,8 +111,8 @@ class Incarnation {
   std::unique_ptr<ClusterFilesystem> filesystem_;
   std::optional<SecretRotation> rotation_;
   std::optional<VolumeGrowth> growth_;
-  std::optional<FormatConversion> conversion_;
   LogDamageDetector log_damage_{dependencies_.environment.loop, dependencies_.superblock};
+  TaskScope flag_poller_{dependencies_.environment.loop};
 };
 
 }  // namespace rollfs

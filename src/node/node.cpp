@@ -13,6 +13,7 @@
 #include "membership/version_policy.h"
 #include "membership/view_store.h"
 #include "node/admin/disk_copy.h"
+#include "node/admin/format_conversion.h"
 #include "node/handover_format.h"
 #include "node/incarnation.h"
 #include "node/lease_monitor.h"
@@ -131,11 +132,6 @@ class RejoiningNode final : public Node {
     co_return co_await run_in_incarnation(incarnation_->get_disk_features().advance_acls(stage));
   }
 
-  Task<Result<>> enable_format_2() override {
-    CO_TRY(co_await check_is_writable());
-    co_return co_await run_in_incarnation(incarnation_->get_conversion().enable_format_2());
-  }
-
   Task<Result<>> refresh_disk_features() override {
     CO_TRY(co_await check_is_serving());
     co_return co_await run_in_incarnation(refresh_and_check_flags());
@@ -221,6 +217,9 @@ class RejoiningNode final : public Node {
     CO_TRY(check_version_support(active_version, options_.list_usable_versions()));
     checked_disk_ = CO_TRY(co_await options_.open_disk());
     const Superblock superblock = CO_TRY(co_await read_own_superblock(*checked_disk_.device));
+    CO_TRY(check_disk_format(superblock,
+                             "first run `rollfs upgrade finalize MOUNTPOINT --format 2` under "
+                             "release 1.3.1, and wait until it ends"));
     prepared_connections_.emplace(get_peer_environment(), superblock.secret);
     // The read fails if the coordinator overwrites the view. The handover is safe without it.
     if (const auto view =
@@ -237,7 +236,10 @@ class RejoiningNode final : public Node {
     reader.read_into(rejoin_count_, earlier_lock_message_count_);
     set_peer_filter(reader.read<TrafficFilter>());
     TRY(reader.get_status());
-    const Superblock superblock = TRY(decode_superblock(encoded_superblock));
+    Superblock superblock = TRY(decode_superblock(encoded_superblock));
+    // The predecessor may have yet to read the end of the conversion, which check_handover() has.
+    superblock.is_converting = false;
+    TRY(check_disk_format(superblock, "try again"));
     create_incarnation(std::move(checked_disk_), superblock);
     if (Result<> result =
             incarnation_->restore_state(reader, prepared_connections_->take_connections());
@@ -399,6 +401,10 @@ class RejoiningNode final : public Node {
       const Superblock superblock = CO_TRY(co_await read_own_superblock(*disk.device));
       if (last_error_ && last_error_->code == kErrorRestored) {
         co_return co_await stop_restored_volume(environment_, *disk.device, superblock);
+      }
+      if (!options_.mount.is_snapshot) {
+        CO_TRY(check_disk_format(
+            superblock, "unmount it on every node, and run `rollfs upgrade convert DISK`"));
       }
       CO_TRY(check_acl_support(superblock));
       if (!has_served_ && !options_.mount.adopts_device) {

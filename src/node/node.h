@@ -41,9 +41,8 @@ class Node : public MountBackend, public NodeHandover {
   virtual Task<Result<>> submit_cluster_request(ClusterRequest request) = 0;
   // See VolumeGrowth::grow_volume(). Also fails with EAGAIN unless the node is serving.
   virtual Task<Result<GrowthResult>> grow_volume() = 0;
-  // These five fail with EAGAIN unless the node is serving, and with EBUSY if that ends.
+  // These four fail with EAGAIN unless the node is serving, and with EBUSY if that ends.
   virtual Task<Result<>> advance_acls(AclStage stage) = 0;  // See DiskFeatures.
-  virtual Task<Result<>> enable_format_2() = 0;             // See FormatConversion.
   virtual Task<Result<>> refresh_disk_features() = 0;
   virtual Task<Result<>> flush_data() = 0;  // Makes every change durable that has returned.
   virtual Task<Result<>> run_with_filesystem(

@@ -31,8 +31,7 @@ struct NodeStatus {
   bool is_coordinator = false;
   bool is_changing_version = false;  // See Membership::is_changing_version().
   std::optional<uint32_t> disk_format;
-  std::optional<uint32_t> conversion_percent;  // Set while the volume is being converted.
-  bool has_unverified_data = false;            // See Superblock.
+  bool has_unverified_data = false;  // See Superblock.
   Duration remaining_lease{};
   LockStatistics locks;  // messages_sent includes the earlier incarnations.
   FilesystemStatistics filesystem;

@@ -69,11 +69,6 @@ TEST_F(CommitRoundTripTest, WriteTakesTwoInFormat2) {
   EXPECT_EQ(count_round_trips_per_write(), 2);
 }
 
-TEST_F(CommitRoundTripTest, WriteTakesTwoInFormat1) {
-  create_file(1);
-  EXPECT_EQ(count_round_trips_per_write(), 2);
-}
-
 TEST_F(CommitRoundTripTest, ReplayAndCheckRebuildADamagedSectorOfTheLastHashedWrite) {
   create_file(2);
   SectorFaults& faults = cluster_->get_disk().get_sector_faults();

@@ -1,5 +1,6 @@
 // Calls that need the locks of a crashed node whose log cannot be replayed.
 #include "fs/filesystem_fixture.h"
+#include "wal/log_headers.h"
 
 namespace rollfs {
 namespace {
@@ -9,7 +10,7 @@ constexpr Duration kRequestTimeout = 30s;
 class DamagedLogTest : public FilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.frontend = {.request_timeout = kRequestTimeout}, .format = 1});
+    start_cluster({.frontend = {.request_timeout = kRequestTimeout}});
     ASSERT_OK(get_node(2).write_file("/file", "old"));
     for (const size_t index : {0, 1, 2}) {
       file_ = require_value(get_node(index).open_file("/file"));
@@ -22,13 +23,16 @@ class DamagedLogTest : public FilesystemTest {
 
 // At most one of the two survivors is the replayer.
 TEST_F(DamagedLogTest, CallsFailOnEveryNodeUntilTheLogIsReplayed) {
-  const uint64_t header_offset =
-      cluster_->get_superblock().get_log_offset(get_node(2).get_status().id.value().slot);
+  const SlotIndex slot = get_node(2).get_status().id.value().slot;
   get_node(2).kill();
   cluster_->advance_clock(10ms);
   SimulatedDisk& disk = cluster_->get_disk();
-  const Bytes header = disk.read_image(header_offset, 64);
-  disk.write_image(header_offset, Bytes(header.size(), std::byte{0xAB}));
+  std::map<uint64_t, Bytes> headers;
+  for (const SectorUpdate& copy :
+       make_log_header_copies(cluster_->get_superblock(), slot, {.generation = 1})) {
+    headers[copy.offset] = disk.read_image(copy.offset, 64);
+    disk.write_image(copy.offset, Bytes(64, std::byte{0xAB}));
+  }
   for (const size_t index : {0, 1}) {
     PendingCall read(get_node(index), get_node(index).get_mount().read(file_, 0, 3));
     PendingCall write(get_node(index),
@@ -38,7 +42,9 @@ TEST_F(DamagedLogTest, CallsFailOnEveryNodeUntilTheLogIsReplayed) {
     EXPECT_EQ(get_error_code(read.wait_for_result()), EIO);
     EXPECT_EQ(get_error_code(write.wait_for_result()), EIO);
   }
-  disk.write_image(header_offset, header);
+  for (const auto& [offset, header] : headers) {
+    disk.write_image(offset, header);
+  }
   ASSERT_OK(cluster_->wait_until_stable());
   EXPECT_TRUE(has_content(get_node(0).read_data(file_, 0, 3), "new"));
 }

@@ -101,7 +101,6 @@ TEST_F(FilesystemTest, ConversionGivesVacantAndIdleSlotsTheirCopies) {
   const SlotIndex vacant_slot = get_node(2).get_status().id.value().slot;
   const SlotIndex idle_slot = get_node(1).get_status().id.value().slot;
   ASSERT_OK(get_node(2).stop());
-  ASSERT_OK(get_node(0).run_task(get_node(0).get_daemon().enable_format_2()));
   cluster_->advance_clock(20s);
   const FreeSpace free_space = get_free_space(0);
   const Superblock& superblock = cluster_->get_superblock();

@@ -388,9 +388,7 @@ TEST_F(DeferredWriteTest, DefersNothingWhileTheFileIsMapped) {
   EXPECT_TRUE(defers_appends());
 }
 
-TEST_F(DeferredWriteTest, DefersNothingOnFormat1OrAnExport) {
-  start_deferring_cluster({.format = 1});
-  EXPECT_FALSE(defers_appends());
+TEST_F(DeferredWriteTest, DefersNothingOnAnExport) {
   start_deferring_cluster({.mount = {.filesystem = {.allows_deferral = false}}});
   ASSERT_OK(set_durability("/", "close"));
   EXPECT_FALSE(defers_appends());

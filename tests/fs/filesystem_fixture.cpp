@@ -24,15 +24,7 @@ testing::AssertionResult has_content(const Result<std::string>& actual, std::str
          << std::ranges::mismatch(*actual, expected).in1 - actual->begin();
 }
 
-void FilesystemTest::use_format_1() {
-  uses_format_1_ = true;
-  SetUp();
-}
-
 void FilesystemTest::start_cluster(SimulatedClusterOptions options) {
-  if (uses_format_1_) {
-    options.format = 1;
-  }
   seed_ = options.seed;
   cluster_.emplace(options);
   require_value(cluster_->start_all_nodes());

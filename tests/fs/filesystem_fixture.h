@@ -68,8 +68,6 @@ class FilesystemTest : public testing::Test {
   static constexpr Duration kReclaimTimeout = 60s;
 
   void start_cluster(SimulatedClusterOptions options = {});
-  // Repeats SetUp(), and gives all clusters disk format 1, which permits a rollback.
-  void use_format_1();
   void TearDown() override;
 
   SimulatedNode& get_node(size_t index) { return cluster_->get_node(index); }
@@ -102,7 +100,6 @@ class FilesystemTest : public testing::Test {
 
  private:
   uint64_t seed_ = 0;
-  bool uses_format_1_ = false;
 };
 
 // For tests whose outcome depends on the interleaving. The parameter is the seed.

@@ -1,329 +1,259 @@
-// The conversion of a mounted volume to disk format 2.
+// The conversion to disk format 2 of the crashed volumes that ReleasedVolumeTest has archived.
+#include "node/admin/format_conversion.h"
+
 #include "format/group.h"
 #include "fs/damage/scrubber.h"
 #include "fs/damage_fixture.h"
 #include "fsck/repair.h"
 #include "node/incarnation.h"
+#include "sim_cluster/released_image.h"
 
 namespace rollfs {
 namespace {
 
-class FormatConversionTest : public DamagedVolumeTest,
-                             public testing::WithParamInterface<uint64_t> {
+using testing::HasSubstr;
+
+constexpr auto kReleases =
+    std::to_array<const char*>({"0.1.0", "1.0.0", "1.0.1", "1.1.0", "1.1.1", "1.2.0", "1.2.1"});
+constexpr size_t kEntryCount = 300;
+
+std::string get_entry_path(size_t index) { return fmt::format("/shots/frame-{:040}", index); }
+
+class FormatConversionTest : public DamagedVolumeTest {
  protected:
-  static constexpr size_t kNodeCount = 3;
-
-  struct File {
-    InodeId id;
-    std::string data;
-  };
-
-  // Each node creates a share of the directories, so that they are in several groups.
-  void create_volume(size_t directory_count, size_t files_per_directory, uint64_t size = kGiB) {
-    start_cluster(
-        {.seed = GetParam(),
-         .disk = {.size = size, .sector_size = GetParam() % 3 == 0 && size == kGiB ? 4096U : 512U},
-         .format = 1});
-    files_.clear();
-    for (size_t index = 0; index < directory_count; ++index) {
-      add_directory(get_node(index % kNodeCount), fmt::format("/{}", index), files_per_directory);
-    }
+  void load_volume(const std::string& release = "1.2.1", uint64_t seed = 1) {
+    const Bytes& image = read_released_image(release);
+    cluster_.emplace(SimulatedClusterOptions{
+        .seed = seed, .disk = {.size = image.size()}, .mount = {.adopts_device = true}});
+    get_disk().write_image(0, image);
   }
 
-  void add_directory(SimulatedNode& node, const std::string& directory, size_t file_count) {
-    require_value(node.create_directory(directory));
-    for (size_t index = 0; index < file_count; ++index) {
-      const std::string path = fmt::format("{}/{}", directory, index);
-      require_value(node.write_file(path, path));
-      files_[path] = {require_value(node.get_attributes(path)).id, path};
-    }
+  Task<Result<ConversionOutcome>> start_conversion(size_t index = 0) {
+    return convert_volume(get_node(index).get_process().get_environment(),
+                          get_node(index).get_options());
   }
 
-  Result<> enable_format_2(size_t index) {
-    return get_node(index).run_task(get_node(index).get_daemon().enable_format_2());
-  }
-
-  size_t find_coordinator() {
-    size_t index = 0;
-    while (!get_node(index).get_status().is_coordinator) {
-      ++index;
-    }
-    return index;
-  }
+  Result<ConversionOutcome> run_conversion() { return get_node(0).run_task(start_conversion()); }
 
   Superblock read_superblock() {
     return require_value(decode_superblock(get_disk().read_image(0, kSuperblockSize)));
   }
 
+  bool is_converted() { return check_disk_format(read_superblock(), {}).has_value(); }
+
   Metadata read_home(uint64_t offset) {
-    const Superblock& layout = cluster_->get_superblock();
-    return require_value(decode_metadata(get_disk().read_image(offset, layout.sector_size),
-                                         layout.volume_id, offset));
+    return require_value(
+        decode_metadata(get_disk().read_image(offset, read_superblock().sector_size),
+                        read_superblock().volume_id, offset));
   }
 
-  InodeFields read_home_inode(InodeId id) {
-    const Superblock& layout = cluster_->get_superblock();
-    return require_value(decode_inode(read_home(layout.get_record_offset(id.number)), layout))
-        .fields;
+  InodeRecord read_home_inode(InodeId id) {
+    const Superblock layout = read_superblock();
+    return require_value(decode_inode(read_home(layout.get_record_offset(id.number)), layout));
   }
 
-  bool run_until(const std::function<bool()>& condition) {
-    return cluster_->get_simulator().run_until(condition, 120s);
+  void damage_home_record(RecordNumber number) {
+    flip_bit(read_superblock().get_record_offset(number) + kEnvelopeSize);
   }
 
-  bool is_converted() {
-    const Superblock superblock = read_superblock();
-    return superblock.has_format_2 && !superblock.is_converting;
+  InodeId find_inode(const std::string& path) {
+    return require_value(get_node(1).get_attributes(path)).id;
   }
 
-  // `reader` is the index of a running node.
-  void expect_complete_conversion(size_t reader = 0) {
-    ASSERT_TRUE(cluster_->wait_until([&] { return is_converted(); }, 120s));
-    cluster_->advance_clock(3s);
-    ASSERT_OK(cluster_->wait_until_stable());
-    SimulatedNode& node = get_node(reader);
-    EXPECT_EQ(node.get_status().disk_format, 2);
-    EXPECT_EQ(node.get_status().conversion_percent, std::nullopt);
-    EXPECT_TRUE(read_home_inode(kRootInode).has_format_2);
-    const Superblock& layout = cluster_->get_superblock();
-    for (const auto& [path, file] : files_) {
-      SCOPED_TRACE(path);
-      const InodeId parent = require_value(node.get_attributes(path.substr(0, path.rfind('/')))).id;
-      ASSERT_TRUE(read_home_inode(parent).has_format_2);
-      ASSERT_EQ(read_home_inode(file.id).last_parent, parent.number);
-      ASSERT_TRUE(has_content(node.read_file(path), file.data));
-      const GroupIndex group = layout.get_group_of(UnitKind::kRecord, file.id.number);
-      ASSERT_OK(decode_group_header(read_home(get_header_copy_offset(layout, group)), layout));
-    }
-  }
-
-  uint64_t generate_below(uint64_t limit) {
-    return cluster_->get_simulator().get_random().generate_below(limit);
-  }
-
-  std::map<std::string, File> files_;
-};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, FormatConversionTest, testing::Range<uint64_t>(1, 4));
-
-TEST_P(FormatConversionTest, KeepsDataTimesAndAFullRootOnAFullVolume) {
-  create_volume(2, 3, 64 * kMiB);
-  File& sparse = files_.at("/0/0");
-  ASSERT_OK(get_node(1).open_file("/0/0"));
-  for (size_t index = 1; index < get_inode_root_capacity(cluster_->get_superblock()); ++index) {
-    sparse.data.resize(2 * index * kBlockSize);
-    ASSERT_OK(get_node(1).write_data(sparse.id, sparse.data.size(), "x"));
-    sparse.data += "x";
-  }
-  const InodeId filler = require_value(get_node(0).create_file("/filler"));
-  for (size_t size = kMiB; size >= kBlockSize;) {
-    size /= get_node(0).append_data(filler, std::string(size, 'f')) ? 1 : 4;
-  }
-  InodeRecord expected = read_inode_record(sparse.id);
-  ASSERT_EQ(expected.root.extents.size(), 18);
-  const FreeSpace free_space = get_free_space(0);
-
-  ASSERT_OK(enable_format_2(1));
-  expect_complete_conversion();
-  expected.fields.has_format_2 = expected.fields.is_converted = true;
-  expected.fields.last_parent = require_value(get_node(0).get_attributes("/0")).id.number;
-  EXPECT_EQ(read_inode_record(sparse.id), expected);
-  EXPECT_EQ(get_free_space(0).block_count, free_space.block_count);
-  EXPECT_TRUE(get_node(0).get_status().has_unverified_data);
-}
-
-TEST_P(FormatConversionTest, ResumesWithTheFeatureInOnlyTheBackupSuperblock) {
-  create_volume(1, 1);
-  Superblock backup = read_superblock();
-  backup.has_format_2 = backup.is_converting = true;
-  get_disk().write_image(backup.get_backup_offset().value_or(0), encode_superblock(backup));
-  ASSERT_OK(enable_format_2(0));
-  expect_complete_conversion();
-}
-
-TEST_P(FormatConversionTest, WaitsForAMemberThatHasMissedTheFeature) {
-  create_volume(3, 2);
-  const size_t coordinator = find_coordinator();
-  const size_t index = (coordinator + 1) % kNodeCount;
-  SimulatedNode& late_node = get_node(index);
-  add_directory(late_node, "/late", 2);
-  cluster_->set_links_blocked({coordinator}, {index}, true);
-  PendingCall enabling(get_node(coordinator), get_node(coordinator).get_daemon().enable_format_2());
-  cluster_->advance_clock(1500ms);
-  ASSERT_EQ(late_node.get_status().disk_format, 1);
-  EXPECT_EQ(get_node(coordinator).get_status().conversion_percent, 0);
-  EXPECT_EQ(probes_.get_count("fs.inode_converted"), 0);
-  EXPECT_FALSE(enabling.is_finished());
-  cluster_->set_links_blocked({coordinator}, {index}, false);
-  add_directory(late_node, "/late/new", 2);
-  EXPECT_OK(enabling.wait_for_result());
-  expect_complete_conversion();
-}
-
-TEST_P(FormatConversionTest, FindsTheDirectoriesInTheLogOfAFailedMember) {
-  create_volume(3, 2);
-  const size_t coordinator = find_coordinator();
-  SimulatedNode& victim = get_node((coordinator + 1) % kNodeCount);
-  add_directory(victim, "/0/logged", 2);
-  victim.kill();
-  ASSERT_OK(enable_format_2(coordinator));
-  expect_complete_conversion(coordinator);
-}
-
-TEST_P(FormatConversionTest, ConvertsFilesThatMoveIntoConvertedDirectories) {
-  constexpr size_t kDirectoryCount = 30;
-  create_volume(kDirectoryCount, 10);
-  ASSERT_OK(enable_format_2(2));
-  ASSERT_TRUE(run_until([&] { return probes_.get_count("fs.inode_converted") > 30; }));
-  size_t move_count = 0;
-  for (; !is_converted(); ++move_count) {
-    auto entry = files_.extract(
-        std::next(files_.begin(), static_cast<ptrdiff_t>(generate_below(files_.size()))));
-    const std::string target =
-        fmt::format("/{}/moved-{}", generate_below(kDirectoryCount), move_count);
-    ASSERT_OK(get_node(move_count % kNodeCount).rename_file(entry.key(), target));
-    files_[target] = entry.mapped();
-  }
-  EXPECT_GT(move_count, 3);
-  expect_complete_conversion();
-}
-
-TEST_P(FormatConversionTest, ConvertsEachFileOfALargeSharedDirectoryOnce) {
-  create_volume(1, 1200);
-  share_directory("/0");
-  ASSERT_OK(enable_format_2(0));
-  expect_complete_conversion();
-  EXPECT_EQ(probes_.get_count("fs.inode_converted"), files_.size() + 2);
-}
-
-TEST_P(FormatConversionTest, ReportsProgressAndResumesAfterEachKindOfInterruption) {
-  create_volume(600, 1);
-  get_disk().set_latency(10ms, 1ms);
-  ASSERT_OK(enable_format_2(1));
-  const std::vector<std::function<void(SimulatedNode&)>> interruptions = {
-      [&](SimulatedNode& node) { require_value(node.upgrade()); },
-      [&](SimulatedNode& node) { require_value(node.stop()); },
-      [&](SimulatedNode& node) { node.kill(); },
-      [&](SimulatedNode&) { crash_and_restart_cluster(); }};
-  uint32_t percent = 0;
-  for (const auto& interrupt_conversion : interruptions) {
-    SimulatedNode& observer = get_node((find_coordinator() + 1) % kNodeCount);
-    ASSERT_TRUE(cluster_->wait_until(
-        [&] { return observer.get_status().conversion_percent > percent; }, 60s));
-    percent = observer.get_status().conversion_percent.value_or(0);
-    interrupt_conversion(get_node(find_coordinator()));
-    ASSERT_OK(cluster_->start_all_nodes());
-    ASSERT_OK(cluster_->wait_until_stable());
-  }
-  get_disk().set_latency(200us, 200us);
-  expect_complete_conversion();
-  EXPECT_LT(probes_.get_count("fs.directory_converted"), 2 * files_.size());
-}
-
-// The seed selects every third write.
-TEST_P(FormatConversionTest, SurvivesAPowerLossAfterAnyWrite) {
-  for (uint64_t write_count = GetParam();; write_count += 3) {
-    SCOPED_TRACE(write_count);
-    create_volume(3, 2);
-    const uint64_t final_count = get_disk().get_statistics().write_count + write_count;
-    {
-      const PendingCall enabling(get_node(1), get_node(1).get_daemon().enable_format_2());
-      ASSERT_TRUE(
-          run_until([&] { return get_disk().get_statistics().write_count >= final_count; }));
-    }
-    const bool is_last = is_converted();
-    crash_and_restart_cluster();
-    if (!read_superblock().has_format_2) {
-      ASSERT_OK(enable_format_2(0));
-    }
-    ASSERT_NO_FATAL_FAILURE(expect_complete_conversion());
-    ASSERT_OK(cluster_->run_fsck());
-    if (is_last) {
-      break;
-    }
-  }
-}
-
-TEST_P(FormatConversionTest, ContinuesIfItsNodeFailsBeforeItTellsTheOthers) {
-  create_volume(3, 2);
-  const size_t coordinator = find_coordinator();
-  SimulatedNode& victim = get_node((coordinator + 1) % kNodeCount);
-  {
-    const PendingCall enabling(victim, victim.get_daemon().enable_format_2());
-    ASSERT_TRUE(run_until([&] { return read_superblock().has_format_2; }));
-  }
-  victim.kill();
-  expect_complete_conversion(coordinator);
-}
-
-TEST_P(FormatConversionTest, RestartsAfterItsCursorIsDamagedOrErasedByARepair) {
-  create_volume(150, 1);
-  get_disk().set_latency(10ms, 1ms);
-  ASSERT_OK(enable_format_2(0));
-  ASSERT_TRUE(
-      cluster_->wait_until([&] { return get_node(0).get_status().conversion_percent > 0; }, 60s));
-  const size_t coordinator = find_coordinator();
-  ASSERT_OK(get_node(coordinator).stop());
-  ASSERT_OK(cluster_->run_fsck());
-  ASSERT_FALSE(is_converted());
-  get_disk().set_latency(200us, 200us);
-  damage_record(kSystemRecord);
-  const bool repairs = GetParam() % 2 == 0;
-  if (repairs) {
+  // Leaves the volume of format 1 with empty logs.
+  void repair_offline() {
     SimulatedProcess& tool = cluster_->get_tool_process();
     const auto device = get_disk().open_device(tool);
-    ASSERT_OK(cluster_->get_simulator().run_task(
-        tool, repair_volume(tool.get_environment(), *device, {}, {})));
+    require_value(
+        cluster_->get_simulator().run_task(tool, repair_volume(tool.get_environment(), *device)));
   }
-  ASSERT_OK(cluster_->start_all_nodes());
-  expect_complete_conversion();
-  EXPECT_EQ(stop_and_check_volume().leaked_block_count, repairs ? 0 : 1);
+
+  // Runs the conversion until `condition` holds, and cancels it as a kill does.
+  void interrupt_conversion(const std::function<bool()>& condition) {
+    const PendingCall call(get_node(0), start_conversion());
+    ASSERT_TRUE(cluster_->get_simulator().run_until(
+        [&] { return condition() || call.is_finished(); }, 120s));
+  }
+
+  // Returns the inodes of `paths`, which a conversion does not change.
+  std::vector<InodeId> find_inodes_and_reload(const std::vector<std::string>& paths) {
+    load_volume();
+    require_value(run_conversion());
+    require_value(get_node(1).start());
+    std::vector<InodeId> ids(paths.size());
+    std::ranges::transform(paths, ids.begin(), [&](const auto& path) { return find_inode(path); });
+    load_volume();
+    repair_offline();
+    return ids;
+  }
+
+  // Returns the number of files of "/shots" that can be looked up.
+  size_t check_converted_files() {
+    SimulatedNode& node = get_node(1);
+    require_value(node.start());
+    EXPECT_TRUE(is_converted());  // The mount has updated the superblock if only its backup was.
+    EXPECT_EQ(node.read_file("/last"), "only in the log");
+    EXPECT_TRUE(read_home_inode(kRootInode).fields.has_format_2);
+    const InodeId directory = find_inode("/shots");
+    EXPECT_TRUE(read_home_inode(directory).fields.has_format_2);
+    const Superblock layout = read_superblock();
+    size_t file_count = 0;
+    for (size_t index = 0; index < kEntryCount; ++index) {
+      if (const Result<Attributes> attributes = node.get_attributes(get_entry_path(index))) {
+        ++file_count;
+        EXPECT_EQ(read_home_inode(attributes->id).fields.last_parent, directory.number);
+        EXPECT_EQ(node.read_file(get_entry_path(index)), index % 50 == 0 ? "frame" : "");
+        const GroupIndex group = layout.get_group_of(UnitKind::kRecord, attributes->id.number);
+        EXPECT_OK(decode_group_header(read_home(get_header_copy_offset(layout, group)), layout));
+      }
+    }
+    return file_count;
+  }
+};
+
+class ReleaseConversionTest : public FormatConversionTest,
+                              public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleaseConversionTest, testing::ValuesIn(kReleases));
+
+TEST_P(ReleaseConversionTest, MountIsRefusedWithoutAWriteUntilTheConversion) {
+  load_volume(GetParam());
+  const uint64_t digest = get_disk().compute_digest();
+  const std::vector<ReservationKey> keys = get_disk().get_registered_keys();
+  const Result<> refusal = get_node(1).start();
+  ASSERT_EQ(get_error_code(refusal), EMEDIUMTYPE);
+  EXPECT_THAT(refusal.error().message, HasSubstr("`rollfs upgrade convert DISK`"));
+  EXPECT_EQ(get_disk().compute_digest(), digest);
+  EXPECT_EQ(get_disk().get_registered_keys(), keys);
+
+  ASSERT_EQ(run_conversion(), ConversionOutcome::kConverted);
+  EXPECT_TRUE(require_value(cluster_->check_volume()).was_shut_down_cleanly);
+  EXPECT_EQ(check_converted_files(), kEntryCount);
+  EXPECT_EQ(get_node(1).get_status().view->registered_nodes.size(), 3);  // Two are of the release.
+  EXPECT_EQ(run_conversion(), ConversionOutcome::kAlreadyConverted);
 }
 
-TEST_P(FormatConversionTest, NoNodeReportsUnverifiedDataAfterAScrubHasAddedChecksums) {
-  create_volume(3, 2);
-  ASSERT_OK(enable_format_2(0));
-  expect_complete_conversion();
-  Scrubber& scrubber = get_node(1).get_daemon().find_incarnation()->get_filesystem().get_scrubber();
+// Each release takes every seventh write, and fewer of those that convert single inodes.
+TEST_P(ReleaseConversionTest, SurvivesAKillOrAPowerLossAtAnyStep) {
+  std::set<bool> format_flags;
+  bool is_last = false;
+  for (uint64_t write_count = 1 + (std::ranges::find(kReleases, GetParam()) - kReleases.begin()),
+                step = 0;
+       !is_last; ++step) {
+    SCOPED_TRACE(write_count);
+    load_volume(GetParam(), /*seed=*/write_count);
+    const ProbeCounter probes;
+    const uint64_t final_count = get_disk().get_statistics().write_count + write_count;
+    interrupt_conversion([&] { return get_disk().get_statistics().write_count >= final_count; });
+    is_last = get_disk().get_statistics().write_count < final_count;
+    write_count += probes.get_count("fs.inode_converted") > 2 && !is_converted() ? 23 : 7;
+    if (step % 2 == 0) {
+      get_disk().inject_power_loss();
+    }
+    cluster_->advance_clock(1s);
+    format_flags.insert(read_superblock().has_format_2);
+    ASSERT_OK(run_conversion());
+    ASSERT_EQ(check_converted_files(), kEntryCount);
+    ASSERT_OK(cluster_->run_fsck());
+  }
+  EXPECT_EQ(format_flags.size(), 2);
+}
+
+TEST_F(FormatConversionTest, KeepsTheFieldsAndExtentsOfAFileAndChargesItOnce) {
+  const InodeId id = find_inodes_and_reload({"/sparse"}).front();
+  InodeRecord expected = read_home_inode(id);
+  interrupt_conversion([&, count = probes_.get_count("fs.inode_converted")] {
+    return probes_.get_count("fs.inode_converted") > count + (kEntryCount / 2);
+  });
+  const Result<> refusal = get_node(1).start();
+  ASSERT_EQ(get_error_code(refusal), EMEDIUMTYPE);
+  EXPECT_THAT(refusal.error().message, HasSubstr("unfinished conversion"));
+  ASSERT_OK(run_conversion());
+  expected.fields.has_format_2 = expected.fields.is_converted = true;
+  expected.fields.last_parent = kRootInode.number;
+  EXPECT_EQ(read_home_inode(id), expected);
+  EXPECT_OK(cluster_->run_fsck());  // Also compares the usage of each quota with the inodes.
+}
+
+TEST_F(FormatConversionTest, ResumesWithTheFeatureInOnlyTheBackupSuperblock) {
+  load_volume();
+  Superblock backup = read_superblock();
+  backup.has_format_2 = backup.is_converting = backup.has_unverified_data = true;
+  get_disk().write_image(backup.get_backup_offset().value_or(0), encode_superblock(backup));
+  ASSERT_OK(run_conversion());
+  EXPECT_EQ(check_converted_files(), kEntryCount);
+}
+
+TEST_F(FormatConversionTest, RefusesAVolumeThatIsInUse) {
+  load_volume();
+  get_disk().set_latency(20ms, 1ms);
+  PendingCall first(get_node(0), start_conversion());
+  ASSERT_TRUE(cluster_->wait_until([&] { return read_superblock().has_format_2; }, 60s));
+  EXPECT_EQ(get_error_code(get_node(2).run_task(start_conversion(2))), EBUSY);
+  ASSERT_OK(first.wait_for_result());
+  EXPECT_EQ(check_converted_files(), kEntryCount);
+}
+
+TEST_F(FormatConversionTest, ContinuesAfterARepairOfAPartialConversion) {
+  load_volume();
+  interrupt_conversion([&] { return probes_.get_count("fs.inode_converted") > kEntryCount / 2; });
+  repair_offline();
+  ASSERT_FALSE(is_converted());
+  ASSERT_OK(run_conversion());
+  EXPECT_EQ(check_converted_files(), kEntryCount);
+}
+
+TEST_F(FormatConversionTest, SkipsADamagedInodeAndBucket) {
+  const std::vector<InodeId> ids = find_inodes_and_reload({"/shots", "/sparse"});
+  const Superblock layout = read_superblock();
+  const Metadata index =
+      read_home(layout.get_record_offset(read_home_inode(ids[0]).fields.index_record));
+  const std::vector<Extent> buckets =
+      require_value(decode_directory_index(index, layout)).root.extents;
+  ASSERT_GT(buckets.size(), 2);
+  damage_home_record(buckets.front().value);
+  damage_home_record(ids[1].number);
+  ASSERT_OK(run_conversion());
+  EXPECT_THAT(check_converted_files(),
+              testing::AllOf(testing::Gt(kEntryCount / 2), testing::Lt(kEntryCount)));
+  EXPECT_FALSE(stop_and_check_volume().is_clean());
+}
+
+TEST_F(FormatConversionTest, ScrubAddsChecksumsBesideWritesAndKeepsTheContentVersion) {
+  load_volume();
+  ASSERT_OK(run_conversion());
+  ASSERT_OK(cluster_->start_all_nodes());
+  ASSERT_TRUE(get_node(0).get_status().has_unverified_data);
+  const InodeId changing = require_value(get_node(2).open_file("/sparse"));
+  const InodeId program = require_value(get_node(1).open_file("/last"));
+  std::string model = require_value(get_node(2).read_file("/sparse"));
+  ClusterFilesystem& filesystem = get_node(1).get_daemon().find_incarnation()->get_filesystem();
+  const auto read_layout_hash = [&] {
+    return require_value(get_node(1).run_task(filesystem.read_content_version(program)))
+        .layout_hash;
+  };
+  const uint64_t layout_hash = read_layout_hash();
+  Scrubber& scrubber = filesystem.get_scrubber();
   ASSERT_OK(get_node(1).run_task(scrubber.start_scrub({.adds_checksums = true})));
-  for (size_t index = 0; index < kNodeCount; ++index) {
+  for (uint64_t step = 0;
+       require_value(get_node(1).run_task(scrubber.read_state())).phase == ScrubPhase::kRunning;
+       ++step) {
+    const std::string data = generate_data(100, step);
+    const uint64_t offset = step % 39 * 64 * kKiB;
+    ASSERT_OK(get_node(2).write_data(changing, offset, data));
+    model.replace(offset, data.size(), data);
+  }
+  EXPECT_EQ(read_layout_hash(), layout_hash);
+  EXPECT_TRUE(has_content(get_node(0).read_file("/sparse"), model));
+  for (size_t index = 0; index < cluster_->get_node_count(); ++index) {
     EXPECT_TRUE(cluster_->wait_until(
         [&] { return !get_node(index).get_status().has_unverified_data; }, 60s));
   }
-}
-
-TEST_P(FormatConversionTest, SkipsDamagedInodesAndDirectories) {
-  create_volume(3, 2);
-  const InodeId directory = require_value(get_node(0).get_attributes("/1")).id;
   ASSERT_OK(cluster_->stop_all_nodes());
-  damage_record(files_.at("/0/0").id.number);
-  damage_record(read_home_inode(directory).index_record);
-  for (const char* path : {"/0/0", "/1/0", "/1/1"}) {
-    files_.erase(path);
-  }
-  ASSERT_OK(cluster_->start_all_nodes());
-  ASSERT_OK(enable_format_2(0));
-  expect_complete_conversion();
-  EXPECT_FALSE(stop_and_check_volume().is_clean());
-}
-
-TEST_P(FormatConversionTest, SetsTheParentOfTheFilesAfterADamagedBucket) {
-  constexpr size_t kFileCount = 600;
-  create_volume(1, kFileCount);
-  const InodeId directory = require_value(get_node(0).get_attributes("/0")).id;
-  ASSERT_OK(cluster_->stop_all_nodes());
-  const std::vector<Extent> buckets = read_directory_index(directory).root.extents;
-  ASSERT_GT(buckets.size(), 2);
-  damage_record(buckets.front().value);
-  ASSERT_OK(cluster_->start_all_nodes());
-  std::erase_if(files_, [&](const auto& item) { return !get_node(0).get_attributes(item.first); });
-  ASSERT_GT(files_.size(), kFileCount / 2);
-  ASSERT_OK(enable_format_2(0));
-  expect_complete_conversion();
-  EXPECT_FALSE(stop_and_check_volume().is_clean());
-  for (const auto& [path, file] : files_) {
-    ASSERT_EQ(read_home_inode(file.id).last_parent, directory.number) << path;
-  }
+  flip_bit(read_home_inode(program).root.extents.front().value * kBlockSize);
+  ASSERT_OK(get_node(0).start());
+  EXPECT_EQ(get_error_code(get_node(0).read_file("/last")), kErrorCorrupt);
+  expects_clean_volume_ = false;
 }
 
 }  // namespace

@@ -93,13 +93,13 @@ TEST_P(FullVolumeOverwriteTest, LeavesTheExtentsUnchanged) {
 
 TEST_P(FullVolumeOverwriteTest, LeavesAFullLeafUnsplit) {
   create_file({.format = GetParam() == 1 ? 1 : 2});
-  const size_t extent_count = GetParam() == 1 ? 203 : 168;
-  for (size_t index = 0; index < extent_count; ++index) {
+  constexpr size_t kExtentCount = 168;
+  for (size_t index = 0; index < kExtentCount; ++index) {
     ASSERT_OK(write_range(0, 4 * index * kBlockSize, (index % 100 == 0 ? 3 : 1) * kBlockSize));
   }
   fill_volume(1);
   ASSERT_EQ(read_inode_record(file_).root.extents.size(), 1);
-  for (size_t index = 0; index < extent_count; index += 100) {
+  for (size_t index = 0; index < kExtentCount; index += 100) {
     ASSERT_OK(write_range(2, ((4 * index) + 1) * kBlockSize, kBlockSize));
     EXPECT_EQ(read_inode_record(file_).root.extents.size(), 1);
   }

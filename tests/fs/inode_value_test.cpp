@@ -97,8 +97,8 @@ TEST(InodeValueFormatTest, IsUnsetIfAStatFieldDoesNotFit) {
 class InodeValueTest : public FilesystemTest {
  protected:
   // Creates the file on node 0, and opens it on node 1.
-  void open_shared_file(uint32_t format = 2) {
-    start_cluster({.format = format});
+  void open_shared_file() {
+    start_cluster();
     file_ = require_value(get_node(0).create_file("/file"));
     ASSERT_EQ(require_value(get_node(1).open_file("/file")), file_);
   }
@@ -137,7 +137,7 @@ class InodeValueTest : public FilesystemTest {
 };
 
 TEST_F(InodeValueTest, StatNeedsNoDiskUnderEveryProtocol) {
-  open_shared_file(/*format=*/1);
+  open_shared_file();
   for (const ProtocolVersion version : kSupportedVersions) {
     ASSERT_OK(get_node(0).change_version(version));
     ASSERT_OK(get_node(0).append_data(file_, "data"));
@@ -150,14 +150,6 @@ TEST_F(InodeValueTest, HoleOfASparseFileNeedsNoDisk) {
   ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));
   EXPECT_TRUE(is_stat_without_disk());
   EXPECT_TRUE(succeeds_without_disk([&] { return get_node(1).read_data(file_, 0, 10); }));
-  EXPECT_EQ(get_node(1).read_data(file_, kMiB, 10), "data");
-}
-
-TEST_F(InodeValueTest, StatOfASparseFileOfFormat1NeedsNoDiskButItsReadDoes) {
-  open_shared_file(/*format=*/1);
-  ASSERT_OK(get_node(0).write_data(file_, kMiB, "data"));
-  EXPECT_TRUE(is_stat_without_disk());
-  EXPECT_FALSE(succeeds_without_disk([&] { return get_node(1).read_data(file_, 0, 10); }));
   EXPECT_EQ(get_node(1).read_data(file_, kMiB, 10), "data");
 }
 

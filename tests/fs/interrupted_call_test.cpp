@@ -6,7 +6,7 @@
 namespace rollfs {
 namespace {
 
-enum class Fault : uint8_t { kCrash, kCrashInFormat1, kDiskOutage, kEviction };
+enum class Fault : uint8_t { kCrash, kCrashOnConvertedVolume, kDiskOutage, kEviction };
 
 constexpr size_t kObserver = 0;
 constexpr size_t kCaller = 1;
@@ -34,7 +34,8 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
   };
 
   void SetUp() override {
-    start_cluster({.node_count = 3, .format = GetParam() == Fault::kCrashInFormat1 ? 1U : 2U});
+    start_cluster(
+        {.node_count = 3, .format = GetParam() == Fault::kCrashOnConvertedVolume ? 1U : 2U});
     ASSERT_OK(get_observer().write_file("/file", kInitialData));
     file_ = require_value(get_observer().open_file("/file"));
     require_value(get_node(kCaller).open_file("/file"));
@@ -136,8 +137,8 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
 };
 
 INSTANTIATE_TEST_SUITE_P(Faults, InterruptedCallTest,
-                         testing::Values(Fault::kCrash, Fault::kCrashInFormat1, Fault::kDiskOutage,
-                                         Fault::kEviction));
+                         testing::Values(Fault::kCrash, Fault::kCrashOnConvertedVolume,
+                                         Fault::kDiskOutage, Fault::kEviction));
 
 TEST_P(InterruptedCallTest, Write) {
   interrupt_at_every_step({[&] { return get_mount().write(file_, 1, as_bytes(kNewData), {}); },
@@ -258,7 +259,8 @@ TEST_P(InterruptedCallTest, Rename) {
 using QuicklyInterruptedCallTest = InterruptedCallTest;
 
 INSTANTIATE_TEST_SUITE_P(Faults, QuicklyInterruptedCallTest,
-                         testing::Values(Fault::kCrash, Fault::kCrashInFormat1, Fault::kEviction));
+                         testing::Values(Fault::kCrash, Fault::kCrashOnConvertedVolume,
+                                         Fault::kEviction));
 
 TEST_P(QuicklyInterruptedCallTest, DirectoryRenameWaitsForTheOtherKernels) {
   ASSERT_OK(get_observer().create_directory("/old"));

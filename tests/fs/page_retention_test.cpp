@@ -85,10 +85,5 @@ TEST_P(PageRetentionTest, SuccessorInvalidatesThem) {
   EXPECT_FALSE(has_pages());
 }
 
-TEST_P(PageRetentionTest, Format1RetainsNothing) {
-  use_format_1();
-  EXPECT_FALSE(retain_pages());
-}
-
 }  // namespace
 }  // namespace rollfs

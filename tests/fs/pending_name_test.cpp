@@ -135,7 +135,6 @@ TEST_P(PendingNameTest, LookupOnAnotherNodeLeavesTheNamePending) {
 }
 
 TEST_P(PendingNameTest, EveryOperationSeesAPendingName) {
-  use_format_1();
   ASSERT_OK(get_node(0).write_file("/other", ""));
   const std::vector<std::pair<std::function<int(SimulatedNode&)>, int>> calls = {
       {[](auto& node) { return get_error_code(node.create_file("/shared/file")); }, EEXIST},

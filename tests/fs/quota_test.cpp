@@ -281,22 +281,6 @@ TEST_P(QuotaTest, StatfsReportsTheLimitOfItsTree) {
       1000);
 }
 
-TEST_P(QuotaTest, ConversionChargesEachInodeOnce) {
-  start_cluster({.seed = GetParam(), .format = 1});
-  create_files_of_users(30);
-  ASSERT_OK(get_node(1).write_file("/7", make_blocks(9)));
-  EXPECT_EQ(get_error_code(get_node(0).run_task(get_quotas(0).set_limit(kRootUser, {1}))),
-            EOPNOTSUPP);
-  ASSERT_OK(get_node(0).run_task(get_node(0).get_daemon().enable_format_2()));
-  ASSERT_TRUE(cluster_->get_simulator().run_until(
-      [&] { return probes_.get_count("fs.inode_converted") > 7 * GetParam(); }, 60s));
-  crash_and_restart_cluster();
-  cluster_->advance_clock(10s);
-  const QuotaTarget user = set_limit({QuotaType::kUser, 7}, {.block_count = 10});
-  EXPECT_EQ(read_usage(user), (QuotaAmount{9, 1}));
-  EXPECT_EQ(get_error_code(get_node(2).write_file("/7", make_blocks(11))), EDQUOT);
-}
-
 TEST_P(QuotaTest, ThousandsOfOwnersDoNotFillTheSlotTable) {
   start_cluster({.seed = GetParam()});
   create_files_of_users(9000);

@@ -114,13 +114,6 @@ TEST_P(DirectoryRangeTest, ReaderSeesChangesAfterItsUpgrade) {
   change_and_verify_path();
 }
 
-TEST_P(DirectoryRangeTest, NoDirectoryLockIsImpliedInFormat1) {
-  use_format_1();
-  read_deep_path();
-  EXPECT_EQ(probes_.get_count("fs.directory_read_with_range"), 0);
-  change_and_verify_path();
-}
-
 TEST_P(RangeLockTest, QuietWriterKeepsNoOwnershipOfAListedTree) {
   create_files();
   cluster_->advance_clock(300ms);

@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t kVolumeSize = 64 * kMiB;
 
-// The parameter is the disk format.
+// The parameter is the disk format at the creation of the volume.
 class RestoredDiskTest : public FilesystemTest, public testing::WithParamInterface<uint32_t> {
  protected:
   void SetUp() override {

@@ -193,7 +193,7 @@ TEST_F(ScratchFileTest, EverySequenceOfChangesSurvivesFencing) {
 
 TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   constexpr size_t kFileCount = 1500;
-  start_cluster({.node_count = 2, .format = 1});
+  start_cluster({.node_count = 2});
   for (size_t index = 0; index < kFileCount; ++index) {
     ASSERT_OK(get_node(0).write_file(fmt::format("/{}", index), ""));
   }
@@ -201,8 +201,10 @@ TEST_F(ScratchFileTest, CreationIsThrottledWhileTheReclaimLags) {
   for (size_t index = 0; index < kFileCount; ++index) {
     files.push_back(require_value(get_node(1).open_file(fmt::format("/{}", index))));
     ASSERT_OK(get_node(0).unlink_file(fmt::format("/{}", index)));
-    // The reclaim must reread the inode, since a lock value of format 1 describes no sparse file.
-    ASSERT_OK(get_node(1).write_data(files.back(), kBlockSize, "x"));
+    // The reclaim must read an extent node, which no lock value describes.
+    for (uint64_t block = 0; block < 40; block += 2) {
+      ASSERT_OK(get_node(1).write_data(files.back(), block * kBlockSize, "x"));
+    }
   }
   cluster_->get_disk().set_latency(20ms, 1ms);
   for (const InodeId file : files) {

@@ -81,14 +81,6 @@ class ScrubTest : public DamagedVolumeTest {
     return renamed_count;
   }
 
-  void enable_format_2() {
-    require_value(cluster_->stop_all_nodes());
-    Superblock superblock = cluster_->get_superblock();
-    superblock.has_format_2 = superblock.is_converting = true;
-    get_disk().write_image(0, encode_superblock(superblock, /*generation=*/99));
-    require_value(cluster_->start_all_nodes());
-  }
-
   void expect_only_leaks() {
     EXPECT_THAT(
         stop_and_check_volume().problems,

@@ -317,36 +317,5 @@ TEST_F(ScrubTest, RepairKeepsSubdirectoriesAndNeverUndercountsLinks) {
   expect_only_leaks();
 }
 
-TEST_P(SeededScrubTest, AddsChecksumsBesideWritesWithoutChangingTheContentVersion) {
-  start_cluster({.seed = GetParam(), .format = 1});
-  std::string model = generate_data(6 * kMiB, 1);
-  const InodeId changing = write_and_open("/changing", model);
-  const InodeId program = write_and_open("/program", model);
-  EXPECT_EQ(get_error_code(start_scrub(0)), EOPNOTSUPP);
-  enable_format_2();
-  const auto read_layout_hash = [&] {
-    return require_value(get_node(0).run_task(get_filesystem(0).read_content_version(program)))
-        .layout_hash;
-  };
-  ASSERT_OK(get_node(1).open_file("/changing"));
-  const uint64_t layout_hash = read_layout_hash();
-  EXPECT_EQ(run_scrub(2).unverified_size, 12 * kMiB);
-
-  ASSERT_OK(start_scrub(2, {.adds_checksums = true, .rate = 16 * kMiB}));
-  cluster_->advance_clock(1400ms);
-  for (uint64_t step = 0; read_state(2).phase == ScrubPhase::kRunning; ++step) {
-    const std::string data = generate_data(1 + generate_below(9000), step);
-    const uint64_t offset = generate_below(model.size() - data.size());
-    ASSERT_OK(get_node(1).write_data(changing, offset, data));
-    model.replace(offset, data.size(), data);
-  }
-  EXPECT_EQ(run_scrub(2).unverified_size, 0);
-  EXPECT_EQ(read_layout_hash(), layout_hash);
-  remount_all_nodes();
-  EXPECT_TRUE(has_content(get_node(0).read_file("/changing"), model));
-  flip_bit(find_data_offset(program, 5 * kMiB));
-  EXPECT_EQ(get_error_code(get_node(0).read_file("/program")), kErrorCorrupt);
-}
-
 }  // namespace
 }  // namespace rollfs

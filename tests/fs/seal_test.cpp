@@ -101,11 +101,6 @@ TEST_P(SealTest, SurvivesAPowerLoss) {
   EXPECT_EQ(get_error_code(get_node(1).write_file("/file", "x")), EPERM);
 }
 
-TEST_P(SealTest, NeedsFormat2) {
-  use_format_1();
-  EXPECT_EQ(change_seal(0), EOPNOTSUPP);
-}
-
 TEST_P(SealTest, FailsWhileAnyNodeHasAWriter) {
   ASSERT_EQ(open_for_writing(1), 0);
   EXPECT_EQ(change_seal(1), ETXTBSY);

@@ -10,7 +10,7 @@ Task<Result<>> rotate_secret(SimulatedNode& node) {
   return node.get_daemon().find_incarnation()->get_rotation().rotate_secret();
 }
 
-// The parameter is the disk format.
+// The parameter is the disk format at the creation of the volume.
 class SecretRotationTest : public testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override { ASSERT_OK(cluster_.start_all_nodes()); }

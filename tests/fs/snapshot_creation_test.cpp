@@ -96,15 +96,6 @@ TEST_F(SnapshotCreationTest, KeepsTheMaximumCountOfLongNamesThroughAPowerLoss) {
   EXPECT_TRUE(wait_for_free_space(0, {free_space.block_count - 3, free_space.record_count}));
 }
 
-TEST_F(SnapshotCreationTest, NeedsAConvertedVolume) {
-  use_format_1();
-  EXPECT_EQ(get_error_code(run_creation(0, "first")), EOPNOTSUPP);
-  ASSERT_OK(get_node(0).run_task(get_node(0).get_daemon().enable_format_2()));
-  EXPECT_EQ(get_error_code(run_creation(0, "first")), EBUSY);
-  cluster_->advance_clock(10s);
-  EXPECT_OK(run_creation(0, "first"));
-}
-
 TEST_F(SnapshotCreationTest, ContainsAPendingName) {
   create_pending_name();
   EXPECT_EQ(require_value(run_creation(0, "first")).attempt_count, 1);

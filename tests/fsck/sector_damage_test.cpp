@@ -45,11 +45,10 @@ Task<Result<DamageList>> scrub_and_repair(EventLoop& loop, ClusterFilesystem& fi
 
 class DamageTrial {
  public:
-  DamageTrial(uint64_t seed, uint32_t format)
+  explicit DamageTrial(uint64_t seed)
       : cluster_({.node_count = kNodeCount,
                   .seed = seed,
-                  .disk = {.size = 256 * kMiB, .sector_size = seed % 5 == 0 ? 4096U : 512U},
-                  .format = format}),
+                  .disk = {.size = 256 * kMiB, .sector_size = seed % 5 == 0 ? 4096U : 512U}}),
         state_(static_cast<VolumeState>(seed % 3)) {
     require_value(cluster_.start_all_nodes());
     create_tree();
@@ -74,7 +73,7 @@ class DamageTrial {
     const std::string description =
         is_unreadable ? make_random_sector_unreadable() : damage_random_sector();
     Result<> result = check_damaged_volume();
-    if (result && cluster_.get_superblock().has_format_2) {
+    if (result) {
       result = check_repaired_volume();
     }
     return result ? result : add_context(result.error(), description);
@@ -100,6 +99,13 @@ class DamageTrial {
     count_probe("sector_damage.stale." + structure);
     TRY(check_damaged_volume());
     return check_repaired_volume();
+  }
+
+  // Makes the content of every file differ from the model, as unnoticed damage would.
+  void falsify_model() {
+    for (auto& [path, file] : expected_) {
+      std::ranges::transform(file.data, file.data.begin(), std::bit_not());
+    }
   }
 
   Result<> run_offline_trial() {
@@ -343,8 +349,7 @@ class DamageTrial {
 TEST(SectorDamageTest, GivesNoWrongResultAndNoOutage) {
   const SeedSelection selection(1, 150);
   for (const uint64_t seed : selection.get_seeds()) {
-    EXPECT_OK(DamageTrial(seed, /*format=*/2).run_trial())
-        << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
+    EXPECT_OK(DamageTrial(seed).run_trial()) << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
   print_probe_counts();
 }
@@ -352,7 +357,7 @@ TEST(SectorDamageTest, GivesNoWrongResultAndNoOutage) {
 TEST(SectorDamageTest, MediumErrorGivesNoWrongResultAndNoOutage) {
   const SeedSelection selection(1, 40);
   for (const uint64_t seed : selection.get_seeds()) {
-    EXPECT_OK(DamageTrial(seed, /*format=*/2).run_trial(/*is_unreadable=*/true))
+    EXPECT_OK(DamageTrial(seed).run_trial(/*is_unreadable=*/true))
         << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
 }
@@ -360,7 +365,7 @@ TEST(SectorDamageTest, MediumErrorGivesNoWrongResultAndNoOutage) {
 TEST(SectorDamageTest, MediumErrorDoesNotStopTheOfflineRepair) {
   const SeedSelection selection(1, 40);
   for (const uint64_t seed : selection.get_seeds()) {
-    EXPECT_OK(DamageTrial(seed, /*format=*/2).run_offline_trial())
+    EXPECT_OK(DamageTrial(seed).run_offline_trial())
         << "reproduce with ROLLFS_SIMULATION_SEEDS=" << seed;
   }
 }
@@ -371,7 +376,7 @@ TEST(SectorDamageTest, StaleSectorGivesNoWrongResultAndNoOutage) {
   std::vector<uint64_t> wrong_record_seeds;
   for (const uint64_t seed : selection.get_seeds()) {
     std::string structure;
-    const Result<> result = DamageTrial(seed, /*format=*/2).run_stale_trial(structure);
+    const Result<> result = DamageTrial(seed).run_stale_trial(structure);
     if (get_error_code(result) == kErrorWrongResult &&
         (structure == "type_08" || structure == "type_10")) {
       wrong_record_seeds.push_back(seed);
@@ -385,10 +390,10 @@ TEST(SectorDamageTest, StaleSectorGivesNoWrongResultAndNoOutage) {
   }
 }
 
-TEST(SectorDamageTest, FindsWrongDataInFormat1) {
-  EXPECT_TRUE(std::ranges::any_of(std::views::iota(1, 150), [](uint64_t seed) {
-    return get_error_code(DamageTrial(seed, /*format=*/1).run_trial()) == kErrorWrongResult;
-  }));
+TEST(SectorDamageTest, FindsWrongData) {
+  DamageTrial trial(/*seed=*/1);
+  trial.falsify_model();
+  EXPECT_EQ(get_error_code(trial.run_trial()), kErrorWrongResult);
 }
 
 }  // namespace

@@ -207,7 +207,7 @@ TEST_F(MixedVersionTest, RefusesAForgottenOldNodeAfterFinalize) {
   EXPECT_EQ(after.at("members"), before.at("members"));
 }
 
-TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
+TEST_F(MixedVersionTest, RefusesProtocol12AndFormat1UntilThePreviousReleaseHasConverted) {
   const std::string refusal = R"(uses protocol version 1\.2.* supports 1\.3, 1\.4; .*finalize)";
   stop_and_check_cluster();
   remove_all(get_directory() / "image");
@@ -219,10 +219,22 @@ TEST_F(MixedVersionTest, IsRefusedByAClusterAtTheRetiredProtocol) {
   const nlohmann::json before = get_status(0);
   EXPECT_TRUE(has_failed_with(run_live_upgrade(1, new_), refusal));
   EXPECT_TRUE(has_failed_with(
-      run_cluster_command("node", fmt::format("2 start --binary '{}'", new_.executable)), refusal));
+      run_cluster_command("node", fmt::format("2 start --binary '{}'", new_.executable)),
+      "disk format 1.*upgrade convert"));
   EXPECT_EQ(get_status(0).at("view_epoch"), before.at("view_epoch"));
   write_file(get_path(1, "file"), "data");
-  EXPECT_EQ(read_file(get_path(0, "file")), "data");
+
+  change_version("finalize", "1.3");
+  EXPECT_TRUE(has_failed_with(run_live_upgrade(1, new_), "disk format 1.*finalize .* --format 2"));
+  EXPECT_TRUE(has_failed_with(run_rollfs("upgrade convert " + get_disk_url()), "is in use"));
+  ASSERT_TRUE(has_succeeded(run_upgrade_command("finalize", 0, "--format 2")));
+  upgrade_node(1, new_);
+  ASSERT_TRUE(start_node(2, new_));
+  EXPECT_EQ(read_file(get_path(2, "file")), "data");
+  exchange_files(2);
+  // The command can be repeated on a daemon of either release.
+  EXPECT_TRUE(has_succeeded(run_upgrade_command("finalize", 0, "--to 1.3 --format 2")));
+  EXPECT_TRUE(has_succeeded(run_upgrade_command("finalize", 1, "--to 1.3 --format 2")));
 }
 
 TEST_F(MixedVersionTest, RefusesRelease130ButServesBesideOneThatWasAdmitted) {

@@ -66,24 +66,54 @@ class ReleasedVolumeTest : public ClusterFixture {
     EXPECT_EQ(read_file(get_path(0, "last")), "only in the log");
   }
 
+  // Returns the log of the conversion.
+  std::string convert_and_mount_volume() {
+    const Path image = get_directory() / "image";
+    // The server prints "listening on URL", and the shell ends it after the commands.
+    // A snapshot mount needs no conversion, and leaves the log to be replayed again.
+    const std::string script = R"(
+      exec 3< <(exec "$0" disk serve "$1" --size 64M --listen 127.0.0.1:0 2>/dev/null)
+      trap "kill $!; wait $!" EXIT
+      read -r _ _ url _ <&3
+      mountpoint=${1%/*}/mnt/0
+      "$0" mount -o snapshot "$url" "$mountpoint" && cat "$mountpoint/last" && umount "$mountpoint"
+      ! "$0" mount --foreground "$url" "$mountpoint" && "$0" upgrade convert "$url")";
+    const Path log_path = get_directory() / "logs/convert.log";
+    EXPECT_EQ(std::system(fmt::format("timeout 120 bash -c '{}' '{}' '{}' >'{}' 2>&1", script,
+                                      ROLLFS_EXECUTABLE, image.string(), log_path.string())
+                              .c_str()),
+              0);
+    const std::string log = read_file(log_path);
+    EXPECT_THAT(log, testing::HasSubstr("only in the log"));
+    EXPECT_THAT(log, testing::HasSubstr("run `rollfs upgrade convert DISK`"));
+    EXPECT_THAT(log, testing::HasSubstr("converted the volume to disk format 2"));
+    EXPECT_TRUE(start_cluster(1, ""));
+    return log;
+  }
+
   void check_release(const std::string& version, int disk_format = 1) {
     ASSERT_TRUE(start_cluster(1, "--size 64M"));
     stop_and_check_cluster();
     remove_all(get_directory() / "image");
     ASSERT_EQ(run_tar('x', version), 0);
     // A volume of format 2 records its device, of which the extracted image is a copy.
-    ASSERT_TRUE(start_cluster(1, disk_format == 1 ? "" : "-o adopt_device"));
-    EXPECT_THAT(read_file(get_directory() / "logs/node-0.log"),
-                testing::ContainsRegex("replayed the log of slot [0-9]+: [1-9]"));
+    std::string log;
+    if (disk_format == 1) {
+      log = convert_and_mount_volume();
+    } else {
+      ASSERT_TRUE(start_cluster(1, "-o adopt_device"));
+      log = read_file(get_directory() / "logs/node-0.log");
+    }
+    EXPECT_THAT(log, testing::ContainsRegex("replayed the log of slot [0-9]+: [1-9]"));
     EXPECT_EQ(get_status(0).at("protocol_version"), "1.3");
-    EXPECT_EQ(get_status(0).at("disk_format"), disk_format);
+    EXPECT_EQ(get_status(0).at("disk_format"), 2);
     check_content();
     write_file(get_path(0, "new"), generate_data(1, kMiB));
     remove_all(get_path(0, "shots"));
   }
 };
 
-// The volumes before 1.3.0 are at a retired protocol, from which the mount migrates them.
+// The volumes before 1.3.0 have disk format 1 and a retired protocol.
 TEST_F(ReleasedVolumeTest, OpensRelease010) { check_release("0.1.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease100) { check_release("1.0.0"); }
 TEST_F(ReleasedVolumeTest, OpensRelease101) { check_release("1.0.1"); }

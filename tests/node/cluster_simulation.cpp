@@ -146,8 +146,6 @@ class ClusterSimulation {
                             {.name_count = 2, .name_length = 20},
                             {.name_count = 3, .name_length = kMaxNameLength},
                             {.name_count = 48, .name_length = 200}};
-    workload_.starts_with_format_1 =
-        !cluster_.get_superblock().has_format_2 && !configuration.is_converted;
     workload_.has_upgrades = configuration.has_upgrades;
     workload_.has_faults = configuration.has_faults || configuration.has_upgrades;
     workload_.has_snapshots = configuration.has_snapshots;
@@ -156,9 +154,7 @@ class ClusterSimulation {
     workload_.creates_after_batch = configuration.creates_after_batch;
     workload_.may_run_out_of_space =
         configuration.is_nearly_full || configuration.orphan_batch_size == kOrphanCountToFillTable;
-    if (!workload_.starts_with_format_1) {
-      faults_.enable_late_writes(kMaxWriteDelay);
-    }
+    faults_.enable_late_writes(kMaxWriteDelay);
   }
 
   Result<uint64_t> run() {
@@ -199,9 +195,6 @@ class ClusterSimulation {
   Result<> prepare_volume() {
     SimulatedNode& node = cluster_.get_node(0);
     TRY(node.start());
-    if (configuration_.is_converted) {
-      TRY(node.run_task(node.get_daemon().enable_format_2()));
-    }
     TRY(Workload::create_shared_files(node));
     TRY(workload_.enable_preallocation(node));
     if (configuration_.is_nearly_full) {

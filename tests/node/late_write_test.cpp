@@ -819,13 +819,5 @@ TEST_P(QuarantineColdStartTest, MoveWaitsForTheWritesOfOtherReplays) {
   expect_intact_volume();
 }
 
-TEST(QuarantineFormatTest, Format1WithholdsBlocks) {
-  LateWriteCluster old({.format = 1});
-  old.lose_data_write(old.file);
-  old.write_filler_files({kCoordinator, kUnaffectedNode});
-  EXPECT_TRUE(old.get_quarantine().redirections.empty());
-  old.expect_file_content("0");
-}
-
 }  // namespace
 }  // namespace rollfs

@@ -122,7 +122,7 @@ TEST_F(LostWriteTest, LockValueExposesAStaleBucket) {
   cluster_.kill_all_nodes();
 }
 
-// The parameter is the disk format.
+// The parameter is the disk format at the creation of the volume.
 class LostAllocationTest : public testing::TestWithParam<uint32_t> {
  protected:
   void SetUp() override {
@@ -207,11 +207,8 @@ TEST_P(LostAllocationTest, RevertedBitmapsLetNoFileBeOverwritten) {
 
 TEST_P(LostAllocationTest, RevertedHeadersAndBitmapsLetNoFileBeOverwritten) {
   revert_sectors({MetadataType::kGroupHeader, MetadataType::kBitmap});
-  if (GetParam() == 1) {
-    expect_intact_old_file();
-  } else {  // A known issue: the header, its copy and the bitmap agree.
-    EXPECT_NONFATAL_FAILURE(expect_intact_old_file(), "content_");
-  }
+  // A known issue: the header, its copy and the bitmap agree.
+  EXPECT_NONFATAL_FAILURE(expect_intact_old_file(), "content_");
 }
 
 }  // namespace

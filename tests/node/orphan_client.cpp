@@ -21,8 +21,7 @@ Task<Result<>> create_orphans(SimulatedNode& node, size_t count, const bool& sho
 }
 
 bool is_expected_error(const Workload& workload, int code) {
-  return (code == kErrorReplayUnknown && workload.starts_with_format_1) ||
-         workload.may_lack_space(code) ||
+  return workload.may_lack_space(code) ||
          ((code == EIO || code == kErrorReplayUnknown) && workload.may_have_disk_errors);
 }
 

@@ -35,9 +35,9 @@ bool may_have_unknown_outcome(const Workload& workload, const Operation& operati
     case kErrorInterrupted:
       return operation.spans_rejoin && operation.kind == kSynchronize;
     case kErrorReplayUnknown:
-      return workload.starts_with_format_1 || workload.may_have_disk_errors;
+      return workload.may_have_disk_errors;
     case kErrorForwardingUnknown:
-      return workload.starts_with_format_1 || workload.may_have_disk_errors ||
+      return workload.may_have_disk_errors ||
              workload.simulator.get_elapsed_time() - operation.invocation_time >= kReceiptLifetime;
     default:
       return code == EIO && workload.may_have_disk_errors;

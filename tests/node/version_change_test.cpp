@@ -151,7 +151,6 @@ class LoadedVersionTest : public NodeVersionTest {
     ASSERT_OK(first_.start());
     ASSERT_OK(Workload::create_shared_files(first_));
     ASSERT_OK(first_.stop());
-    workload_.starts_with_format_1 = !cluster_.get_superblock().has_format_2;
     workload_.partitions = {{.name_count = 2, .name_length = 20},
                             {.name_count = 48, .name_length = 200}};
     for (size_t index = 0; index < cluster_.get_node_count(); ++index) {

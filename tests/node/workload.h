@@ -102,7 +102,6 @@ class Workload {
   bool has_snapshots = false;
   Duration snapshot_time_error{};  // Shifts the recorded instants, to test the checker.
   std::map<std::string, RecordedSnapshot> snapshots;  // By name.
-  bool starts_with_format_1 = false;                  // In which a reused slot forgets its replays.
   std::vector<std::string> violations;                // Those that need no model to be seen.
 
  private:

@@ -4,20 +4,22 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from fault_cluster import BINARY, ControlledCluster, run_rollfs
+from fault_cluster import BINARY, ControlledCluster
 
 
 @contextlib.contextmanager
-def start_mixed_cluster() -> Iterator[ControlledCluster]:
-    """Node 0 has the binary under test, and node 1 has release 1.3.0. Both defer writes."""
+def start_old_cluster() -> Iterator[ControlledCluster]:
+    """Both nodes have release 1.3.0, and defer writes."""
     arguments = ["--binary", os.environ["ROLLFS_1_3_0_BINARY"], "-o", "durability=close"]
     with ControlledCluster(2, arguments=arguments) as cluster:
-        run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", BINARY)
         yield cluster
 
 
 def lose_first_writes(cluster: ControlledCluster, *names: str) -> None:
-    """Creates each file on node 1, and kills that node before it can commit their data."""
+    """Creates each file on node 1, and kills that node before it can commit their data.
+
+    Node 0 then gets the binary under test.
+    """
     descriptors = [os.open(cluster.get_path(1, name), os.O_WRONLY | os.O_CREAT) for name in names]
     cluster.control_node(1, "disconnect-disk")
     for descriptor in descriptors:
@@ -26,3 +28,5 @@ def lose_first_writes(cluster: ControlledCluster, *names: str) -> None:
     for descriptor in descriptors:
         with contextlib.suppress(OSError):
             os.close(descriptor)
+    cluster.control_node(0, "stop")
+    cluster.control_node(0, "start", "--binary", BINARY)

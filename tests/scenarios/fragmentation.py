@@ -4,14 +4,15 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from fault_cluster import BINARY, KIB, Cluster, run_rollfs
+from fault_cluster import KIB, Cluster
+from releases import convert_offline
 
 NODE_COUNT = 2
 
 
 @contextlib.contextmanager
-def start_fragmented_cluster(append_count: int, disk_format: int) -> Iterator[Cluster]:
-    """Gives the files "removed" and "kept" alternating blocks. Format 1 stays at protocol 1.2."""
+def start_fragmented_cluster(append_count: int) -> Iterator[Cluster]:
+    """Gives the files "removed" and "kept" alternating blocks."""
     # The deferred commits of release 1.2.0 only shorten the set-up.
     arguments = ["--binary", os.environ["ROLLFS_1_2_0_BINARY"], "-o", "writeback"]
     with Cluster(NODE_COUNT, "100G", arguments) as cluster:
@@ -23,11 +24,5 @@ def start_fragmented_cluster(append_count: int, disk_format: int) -> Iterator[Cl
                 removed.write(b"r" * 4 * KIB)
                 kept.write(b"k" * 4 * KIB)
             os.fsync(kept.fileno())
-        for node in range(NODE_COUNT):
-            cluster.control_node(node, "stop")
-        for node in range(NODE_COUNT):
-            cluster.control_node(node, "start", "--binary", BINARY)
-        if disk_format == 2:
-            run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
-        assert cluster.wait_until_healthy()[0]["disk_format"] == disk_format
+        convert_offline(cluster)
         yield cluster

@@ -21,7 +21,6 @@ executable=$(realpath "${ROLLFS_BINARY:-$build_directory/rollfs}")
 PYTHONPATH=$(dirname "$(realpath "$0")")
 export PYTHONPATH PYTHONDONTWRITEBYTECODE=1 PYTHONUNBUFFERED=1 TMPDIR=/dev/shm
 export ROLLFS_1_2_0_BINARY=$build_directory/rollfs-1.2.0
-export ROLLFS_1_2_1_BINARY=$build_directory/rollfs-1.2.1
 export ROLLFS_1_3_0_BINARY=$build_directory/rollfs-1.3.0
 export ROLLFS_1_3_1_BINARY=$build_directory/rollfs-1.3.1
 export ROLLFS_LAGGING_CLOCK=$build_directory/tests/liblagging_clock.so

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "node/admin/format_conversion.h"
 #include "node/admin/format_volume.h"
 
 namespace rollfs {
@@ -37,6 +38,13 @@ SimulatedCluster::SimulatedCluster(const SimulatedClusterOptions& options)
         *simulator_, fmt::format("node{}", index), disk_.get_url(),
         NodeOptions{.mount = options.mount, .locks = options.locks}));
     nodes_.back()->get_mount_options() = options.frontend;
+  }
+  if (!superblock_.has_format_2) {
+    CHECK(simulator_->run_task(
+        tool_process_, convert_volume(tool_process_.get_environment(),
+                                      {.open_disk = make_disk_opener(
+                                           tool_process_.get_environment(), disk_.get_url())})));
+    superblock_ = decode_superblock(disk_.read_image(0, kSuperblockSize)).value();
   }
 }
 

@@ -20,7 +20,7 @@ struct SimulatedClusterOptions {
   SimulatedMountOptions frontend;
   bool has_acls = false;
   std::optional<ProtocolVersion> initial_protocol;  // The default is the newest.
-  std::optional<uint32_t> format;                   // The default is 2.
+  std::optional<uint32_t> format;                   // A volume of format 1 is converted at once.
 };
 
 class SimulatedCluster {

@@ -229,6 +229,9 @@ Task<Result<>> GroupAllocator::probe_group(GroupIndex index, const Request& requ
 }
 
 Task<Result<>> GroupAllocator::audit_groups() {
+  if (superblock_.has_shared_blocks) {
+    co_return {};
+  }
   if (!audit_result_) {
     Result<> result = co_await audit_group_usage(volume_, table_);
     if (!result && result.error().code != kErrorCorrupt) {
@@ -243,8 +246,7 @@ Task<Result<>> GroupAllocator::audit_groups() {
 }
 
 Task<Result<uint64_t>> GroupAllocator::claim(Request request) {
-  // A failure outlasts the conversion, which gives a reverted group valid sums.
-  if ((!volume_.has_format_2() && !superblock_.has_shared_blocks) || audit_result_) {
+  if (superblock_.is_converting) {
     CO_TRY(co_await audit_groups());
   }
   GroupIndex& last_group = last_group_.at(static_cast<size_t>(request.kind));

@@ -30,8 +30,8 @@ class GroupAllocator : private LockHooks {
   GroupAllocator(Volume& volume, SlotTable& table);
 
   // Claims up to `request.count` units from one group, lowest address first. Returns their number,
-  // which is 0 if no group header on the disk shows a free unit. Skips withheld blocks. In format
-  // 1, fails with kErrorCorrupt if audit_group_usage() does.
+  // which is 0 if no group header on the disk shows a free unit. Skips withheld blocks. During the
+  // conversion, fails if audit_groups() does.
   Task<Result<uint64_t>> claim(Request request);
   // Clears the bits of `ranges` and erases their entries. Each range has at most kMaxReleaseCount
   // units. The ranges of a damaged group stay in the slot table. So do those of a group that cannot
@@ -44,6 +44,8 @@ class GroupAllocator : private LockHooks {
   Task<Result<>> scrub_group(GroupIndex index, bool repairs);
 
   static constexpr uint64_t kMaxReleaseCount = uint64_t{1} << 18;
+  // Runs audit_group_usage() once. The conversion would give a reverted group valid sums.
+  Task<Result<>> audit_groups();
 
  private:
   struct ReadAheadWindow {
@@ -75,7 +77,6 @@ class GroupAllocator : private LockHooks {
   Task<Result<>> scrub_bitmap(LockedGroup& group, UnitKind kind, bool repairs);
 
   [[nodiscard]] uint64_t get_claimable_count(GroupHeader& header, const Request& request) const;
-  Task<Result<>> audit_groups();
   Task<Result<>> probe_group(GroupIndex index, const Request& request,
                              std::set<GroupIndex>& candidates);
   Task<Result<uint64_t>> claim_from_group(GroupIndex index, const Request& request);

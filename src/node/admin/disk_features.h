@@ -23,7 +23,7 @@ class DiskFeatures {
   Task<Result<>> advance_acls(AclStage stage);
   // Keeps all nodes from reaching AclStage::kEnabled while the guard exists. Refreshes the flags.
   Task<Result<LockGuard>> block_acls();
-  // Returns once the flag is durable.
+  // Begins the conversion, unless the volume has format 2. Returns once the flags are durable.
   Task<Result<>> enable_format_2();
   Task<Result<>> record_device_identity();
   // Durably applies `change` to the stored superblock, and adopts the result.

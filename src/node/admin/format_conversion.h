@@ -1,45 +1,24 @@
-// Converts a mounted volume to disk format 2. See docs/upgrades.md#disk-format.
+// Converts an unmounted volume to disk format 2, the only one that a mount serves. See
+// docs/upgrades.md#disk-format-1.
 #pragma once
 
-#include "fs/cluster_filesystem.h"
-#include "node/admin/disk_features.h"
-#include "node/admin/volume_growth.h"
+#include "node/node_options.h"
 
 namespace rollfs {
 
-// Any member can set the feature. The coordinator then converts the records, and so does each later
-// one until the superblock says that all are converted.
-class FormatConversion {
- public:
-  struct Dependencies {
-    EventLoop& loop;
-    const Superblock& superblock;
-    Membership& membership;
-    DiskFeatures& features;
-    VolumeGrowth& growth;
-    ClusterFilesystem& filesystem;  // It has started.
-  };
+enum class ConversionOutcome : uint8_t { kConverted, kAlreadyConverted };
 
-  explicit FormatConversion(Dependencies dependencies);
+// Fails with EMEDIUMTYPE, followed by `remedy`, if the volume has format 1 or an unfinished
+// conversion.
+Result<> check_disk_format(const Superblock& superblock, std::string_view remedy);
 
-  // Returns once every member writes format 2. Cancelling the call does not stop the work.
-  Task<Result<>> enable_format_2();
-  // Meaningful while the volume is being converted.
-  [[nodiscard]] uint32_t get_percent() const { return percent_; }
-
- private:
-  Task<Result<>> set_feature_and_wait();
-  Task<> follow_conversion();
-  Task<> run_conversion();
-  Task<Result<>> convert_volume();
-
-  Dependencies dependencies_;
-  uint32_t percent_ = 0;
-  std::optional<Result<>> enabling_result_;
-  WaitQueue enabling_finished_;
-  TaskScope enabling_task_;
-  TaskScope conversion_task_;
-  TaskScope following_task_;
-};
+// Joins the volume as its only member, which replays the logs of a crashed volume. Then sets
+// Superblock::has_format_2 and is_converting, converts the records, and clears is_converting.
+// Invariant: the filesystem runs only with has_format_2, and no mount runs with is_converting.
+//
+// Continues an interrupted conversion, also that of release 1.3. Fails with EBUSY, and changes
+// nothing, if the volume is mounted. `report_percent` is called periodically.
+Task<Result<ConversionOutcome>> convert_volume(Environment environment, NodeOptions options,
+                                               std::function<void(uint32_t)> report_percent = {});
 
 }  // namespace rollfs

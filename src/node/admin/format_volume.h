@@ -14,7 +14,7 @@ struct FormatOptions {
   bool has_acls = false;
   // The volume starts at the newest supported protocol version that is at most this one.
   std::optional<ProtocolVersion> max_protocol;
-  std::optional<uint32_t> format;  // By default the newest that the protocol version allows.
+  std::optional<uint32_t> format;  // Only tests of the conversion and of fsck use 1.
 };
 
 // Fails without changing the disk if a node uses it (EBUSY), or if it holds a volume and

@@ -11,8 +11,7 @@ namespace rollfs {
 enum class GrowthMessageType : uint8_t {
   kQuery = 1,
   kAnswer = 2,
-  // Under protocol 1.3. A member answers once it writes format 2, and its older changes are at
-  // home.
+  // Only release 1.3.1 asks. The answer means that the member writes disk format 2.
   kFormatQuery = 3,
   kFormatAnswer = 4,
 };

@@ -142,7 +142,7 @@ Task<Result<GrowthResult>> VolumeGrowth::add_groups(bool is_extending) {
 
 // A node that is admitted after this has read the view reads the superblock after its admission.
 Task<Result<std::vector<Member>>> VolumeGrowth::query_members(
-    GrowthMessageType query, std::function<bool(NodeId)> has_confirmed) {
+    std::function<bool(NodeId)> has_confirmed) {
   EventLoop& loop = dependencies_.loop;
   ViewStore store(dependencies_.disk, dependencies_.superblock);
   const ViewPointer stored_view = CO_TRY(co_await store.read_newest_view());
@@ -154,7 +154,7 @@ Task<Result<std::vector<Member>>> VolumeGrowth::query_members(
   };
   for (const TimePoint deadline = loop.get_time() + kAnswerTimeout; loop.get_time() < deadline;) {
     for (const Member& member : awaited) {
-      send_message(member.id, {.type = query});
+      send_message(member.id, {.type = GrowthMessageType::kQuery});
     }
     const TimePoint next_query_time = loop.get_time() + kQueryInterval;
     while (!std::ranges::all_of(awaited, is_settled) &&
@@ -168,27 +168,13 @@ Task<Result<std::vector<Member>>> VolumeGrowth::query_members(
   co_return awaited;
 }
 
-Task<Result<>> VolumeGrowth::wait_for_format_2() {
-  format_2_members_.clear();  // Each query makes its member read the superblock.
-  const std::vector<Member> awaited =
-      CO_TRY(co_await query_members(GrowthMessageType::kFormatQuery,
-                                    [this](NodeId id) { return format_2_members_.contains(id); }));
-  if (!awaited.empty()) {
-    co_return make_error(ETIMEDOUT,
-                         "{} members have yet to confirm disk format 2, including node '{}'",
-                         awaited.size(), awaited.front().node_name);
-  }
-  co_return {};
-}
-
 Task<Result<>> VolumeGrowth::wait_for_members(uint64_t device_size, GroupIndex group_count) {
   const auto has_confirmed = [=, this](NodeId id) {
     const auto answer = answers_.find(id);
     return answer != answers_.end() && answer->second.device_size >= device_size &&
            answer->second.group_count >= group_count;
   };
-  const std::vector<Member> awaited =
-      CO_TRY(co_await query_members(GrowthMessageType::kQuery, has_confirmed));
+  const std::vector<Member> awaited = CO_TRY(co_await query_members(has_confirmed));
   if (awaited.empty()) {
     co_return {};
   }
@@ -233,9 +219,8 @@ Result<> VolumeGrowth::handle_message(NodeId sender, ByteSpan bytes) {
                             dependencies_.transport.get_previous_version()));
   if (message.type == GrowthMessageType::kAnswer) {
     answers_[sender] = message;
-  } else if (message.type == GrowthMessageType::kFormatAnswer) {
-    format_2_members_.insert(sender);
-  } else if (unanswered_queries_.emplace(sender, message.type).second) {
+  } else if (message.type != GrowthMessageType::kFormatAnswer &&
+             unanswered_queries_.emplace(sender, message.type).second) {
     tasks_.spawn(answer_query(sender, message.type));
   }
   answer_received_.notify_all();
@@ -251,7 +236,7 @@ Task<> VolumeGrowth::answer_query(NodeId sender, GrowthMessageType query) {
     send_message(sender, {.type = GrowthMessageType::kAnswer,
                           .device_size = dependencies_.disk.get_size(),
                           .group_count = dependencies_.superblock.group_count});
-  } else if (dependencies_.superblock.has_format_2 && co_await dependencies_.checkpoint_log()) {
+  } else {
     send_message(sender, {.type = GrowthMessageType::kFormatAnswer});
   }
   unanswered_queries_.erase({sender, query});

@@ -22,7 +22,6 @@ class VolumeGrowth {
     Transport& transport;
     Membership& membership;
     LockManager& locks;
-    std::function<Task<Result<>>()> checkpoint_log;
   };
 
   explicit VolumeGrowth(Dependencies dependencies);
@@ -33,8 +32,6 @@ class VolumeGrowth {
   // Also completes an interrupted growth. Cancelling the call does not stop the work, and
   // destroying this object makes the call fail with EAGAIN.
   Task<Result<GrowthResult>> grow_volume();
-  // Makes every member read the superblock, and returns once all have sent kFormatAnswer or left.
-  Task<Result<>> wait_for_format_2();
 
  private:
   using ResultPointer = std::shared_ptr<Completion<Result<GrowthResult>>>;
@@ -45,9 +42,8 @@ class VolumeGrowth {
   Task<Result<>> complete_interrupted_growth();
   // Without `is_extending`, only opens the groups that the superblock already has.
   Task<Result<GrowthResult>> add_groups(bool is_extending);
-  // Repeats `query` for a limited time, and returns the members that have yet to confirm it.
-  Task<Result<std::vector<Member>>> query_members(GrowthMessageType query,
-                                                  std::function<bool(NodeId)> has_confirmed);
+  // Repeats a query for a limited time, and returns the members that have yet to confirm it.
+  Task<Result<std::vector<Member>>> query_members(std::function<bool(NodeId)> has_confirmed);
   Task<Result<>> wait_for_members(uint64_t device_size, GroupIndex group_count);
   Task<Result<std::vector<GroupIndex>>> list_unopened_groups();
   Task<Result<>> write_group_headers(const Superblock& layout, std::vector<GroupIndex> groups,
@@ -60,7 +56,6 @@ class VolumeGrowth {
   Dependencies dependencies_;
   ResultPointer pending_result_;             // Set during a growth.
   std::map<NodeId, GrowthMessage> answers_;  // Since the growth lock was last taken.
-  std::set<NodeId> format_2_members_;
   std::set<std::pair<NodeId, GrowthMessageType>> unanswered_queries_;
   WaitQueue answer_received_;
   TaskScope tasks_;

@@ -114,10 +114,7 @@ Task<Result<Json>> handle_version_change(Node& node, VersionDirection direction,
                  {"active_version", format_version(target)}};
 }
 
-Task<Result<Json>> handle_enable_format_2(Node& node, ControlRequest /*request*/) {
-  CO_TRY(co_await node.enable_format_2());
-  co_return Json();
-}
+Task<Result<Json>> handle_enable_format_2(ControlRequest /*request*/) { co_return Json(); }
 
 Task<Result<Json>> handle_forget_node(Node& node, ControlRequest request) {
   const auto name = CO_TRY(get_control_argument<std::string>(request.message, "node"));
@@ -216,7 +213,7 @@ void add_cluster_commands(ControlCommandTable& commands, Node& node) {
                                                      VersionDirection::kFinalize));
   commands.emplace(kRollbackCommand, std::bind_front(handle_version_change, std::ref(node),
                                                      VersionDirection::kRollback));
-  commands.emplace(kEnableFormat2Command, std::bind_front(handle_enable_format_2, std::ref(node)));
+  commands.emplace(kEnableFormat2Command, handle_enable_format_2);
   commands.emplace(kForgetNodeCommand, std::bind_front(handle_forget_node, std::ref(node)));
   commands.emplace(kEvictNodeCommand, std::bind_front(handle_evict_node, std::ref(node)));
   commands.emplace(kEndQuarantineCommand, std::bind_front(handle_end_quarantine, std::ref(node)));

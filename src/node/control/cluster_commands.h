@@ -12,7 +12,7 @@ inline constexpr std::string_view kUpgradeStatusCommand = "upgrade_status";
 // Both take an optional "target" version, and return "previous_version" and "active_version".
 inline constexpr std::string_view kFinalizeCommand = "upgrade_finalize";
 inline constexpr std::string_view kRollbackCommand = "upgrade_rollback";
-// Returns once every member writes disk format 2. The status shows the rest of the conversion.
+// Makes a daemon of release 1.3.1 start the conversion. A volume that this one serves needs none.
 inline constexpr std::string_view kEnableFormat2Command = "enable_format_2";
 // Takes "node", the name of a registered node.
 inline constexpr std::string_view kForgetNodeCommand = "forget_node";

@@ -7,12 +7,7 @@ using Json = nlohmann::json;
 
 Json list_missing_protections(const NodeStatus& status) {
   Json list = Json::array();
-  if (status.disk_format == 1) {
-    for (const char* name : {"data_checksums", "log_sector_checksums", "stale_bitmap_detection",
-                             "late_write_redirection"}) {
-      list.push_back({{"name", name}, {"remedy", "rollfs upgrade finalize MOUNTPOINT --format 2"}});
-    }
-  } else if (status.has_unverified_data) {
+  if (status.has_unverified_data) {
     list.push_back({{"name", "checksums_of_old_data"},
                     {"remedy", "rollfs scrub start MOUNTPOINT --add-checksums"}});
   }
@@ -25,7 +20,7 @@ Json encode_optional(std::optional<uint32_t> value) { return value ? Json(*value
 
 Json encode_format_status(const NodeStatus& status) {
   return {{"disk_format", encode_optional(status.disk_format)},
-          {"conversion_percent", encode_optional(status.conversion_percent)},
+          {"conversion_percent", nullptr},  // The commands of release 1.3.1 require it.
           {"missing_protections", list_missing_protections(status)}};
 }
 

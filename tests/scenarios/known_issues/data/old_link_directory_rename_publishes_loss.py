@@ -7,20 +7,20 @@ import errno
 import os
 import sys
 
-from fault_cluster import BINARY, KIB, ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import BINARY, KIB, ControlledCluster, exit_with_verdict, write_file
+from releases import convert_offline
 from uncommitted_changes import evict_node, get_error, hold_stores
 
 
 def main() -> int:
-    with ControlledCluster(3) as cluster:
+    binary = BINARY if "--control" in sys.argv else os.environ["ROLLFS_1_3_0_BINARY"]
+    with ControlledCluster(3, arguments=("--binary", binary)) as cluster:
         root = cluster.get_path(0)
         for name in ("output", "cache"):
             os.mkdir(f"{root}/{name}")
         write_file(f"{root}/output/frame", b"p" * 16 * KIB)
-        binary = BINARY if "--control" in sys.argv else os.environ["ROLLFS_1_3_0_BINARY"]
-        run_rollfs("upgrade", "node", root, "--binary", binary)
         os.link(f"{root}/output/frame", f"{root}/cache/frame")
-        run_rollfs("upgrade", "node", root, "--binary", BINARY)
+        convert_offline(cluster)
         with hold_stores(cluster, "output/frame"):
             evict_node(cluster, 1)
         os.listdir(cluster.get_path(1))  # Returns once the node has recorded its losses.

@@ -3,15 +3,16 @@
 import errno
 
 from disk_image import flip_bit
-from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 from regressions.damage.damaged_data_is_reported import MARKER, find_marker, get_read_error
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 
 def main() -> int:
-    with Cluster(1, "64M", ("--format", 1)) as cluster:
+    with Cluster(1, "64M", FORMAT_1_ARGUMENTS) as cluster:
         path = cluster.get_path(0, "frame")
         write_file(path, b"a" * MIB + MARKER + b"b" * MIB)
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+        convert_offline(cluster)
         cluster.control_node(0, "stop")
         flip_bit(cluster, find_marker(cluster))
         cluster.control_node(0, "start")

@@ -7,7 +7,7 @@ import multiprocessing
 import os
 import sys
 
-from fault_cluster import BINARY, Cluster, exit_with_verdict
+from fault_cluster import Cluster, exit_with_verdict
 from regressions.space.old_volume_unlink_gives_enospc import (
     DIRECTORY_COUNT,
     FILES_PER_DIRECTORY,
@@ -15,6 +15,7 @@ from regressions.space.old_volume_unlink_gives_enospc import (
     hold_files,
     try_unlink,
 )
+from releases import convert_offline
 
 
 def main() -> int:
@@ -26,10 +27,7 @@ def main() -> int:
         assert all(pool.map(create_files, directories, 1)), "the volume has too few inodes"
         fillers = (cluster.get_path(0, f"filler-{index}") for index in range(50))
         assert "--control" in sys.argv or not all(map(create_files, fillers)), "inodes are left"
-        for node in (0, 1):
-            cluster.control_node(node, "stop")
-        for node in (0, 1):
-            cluster.control_node(node, "start", "--binary", BINARY)
+        convert_offline(cluster)
         barrier = multiprocessing.Barrier(DIRECTORY_COUNT + 1)
         holders = [
             multiprocessing.Process(

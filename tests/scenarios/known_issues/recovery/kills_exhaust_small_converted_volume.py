@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 NODE_COUNT, MAX_ROUND_COUNT, MAX_MOUNT_DURATION = 8, 5, 30
 
@@ -29,8 +30,8 @@ def restart_nodes(cluster: Cluster, action: str) -> bool:
 
 def main() -> int:
     action = "stop" if "--control" in sys.argv else "kill"
-    with Cluster(NODE_COUNT, arguments=("--format", 1)) as cluster:
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+    with Cluster(NODE_COUNT, arguments=FORMAT_1_ARGUMENTS) as cluster:
+        convert_offline(cluster)
         round_count = 0
         while round_count < MAX_ROUND_COUNT and restart_nodes(cluster, action):
             cluster.wait_until_healthy()

@@ -12,10 +12,11 @@ from disk_image import SECTOR_SIZE, Layout, access_image, get_disk_url
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
 from mount_state import get_error
 from regressions.damage.failed_repair_frees_owned_blocks import write_until_full
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 
 def main() -> int:
-    with Cluster(1, "128M", ("--format", 1)) as cluster:
+    with Cluster(1, "128M", FORMAT_1_ARGUMENTS) as cluster:
         root = cluster.get_path(0)
         write_file(f"{root}/reverted", b"r" * 32 * MIB)
         write_file(f"{root}/intact", b"i" * 16 * MIB)
@@ -29,7 +30,7 @@ def main() -> int:
         if "--control" not in sys.argv:
             access_image(cluster, offset, data=old_sector)
         print(run_rollfs("fsck", get_disk_url(cluster), "--repair", check=False).stdout[-500:])
-        cluster.control_node(0, "start")
+        convert_offline(cluster)
         os.truncate(f"{root}/intact", 0)
         os.unlink(f"{root}/intact")
         actual = get_error(write_file, f"{root}/new", b"n" * 8 * MIB)

@@ -10,16 +10,17 @@ import sys
 
 from disk_image import CHUNK_SIZE, access_image
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 from uncommitted_changes import get_error
 
 VOLUME_SIZE, DATA = 128 * MIB, b"a unique frame ".ljust(4096, b"p")
 
 
 def main() -> int:
-    with Cluster(1, str(VOLUME_SIZE), ("--format", 1)) as cluster:
+    with Cluster(1, str(VOLUME_SIZE), FORMAT_1_ARGUMENTS) as cluster:
         root = cluster.get_path(0)
         write_file(f"{root}/frame", DATA)
-        run_rollfs("upgrade", "finalize", root, "--format", 2)
+        convert_offline(cluster)
         commands = [
             ("snapshot", "create", root, "monday"),
             ("scrub", "start", root, "--add-checksums", "--wait"),

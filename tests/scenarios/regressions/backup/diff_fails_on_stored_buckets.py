@@ -8,7 +8,8 @@ import multiprocessing
 import os
 import shutil
 
-from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import convert_offline
 
 NODE_COUNT, WRITER_COUNT, FILE_COUNT = 3, 6, 200
 
@@ -29,9 +30,7 @@ def main() -> int:
                 pool.starmap(write_frames, tasks, chunksize=1)
         shutil.rmtree(cluster.get_path(0, "removed"))
         run_rollfs("snapshot", "create", mountpoint, "tuesday")
-        for node in range(NODE_COUNT):
-            cluster.control_node(node, "stop")
-            cluster.control_node(node, "start", "--binary", BINARY)
+        convert_offline(cluster)
         result = run_rollfs("snapshot", "diff", mountpoint, "monday", "tuesday", check=False)
     added_count = sum(line.startswith("+\t") for line in result.stdout.splitlines())
     expected = (0, "", 1 + WRITER_COUNT * FILE_COUNT)

@@ -10,18 +10,19 @@ import time
 
 from disk_image import CHECKPOINT_TIMEOUT, SECTOR_SIZE, Layout, access_image
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 FILE_COUNT = 60
 
 
 def main() -> int:
-    with Cluster(1, "512M", ("--format", 1)) as cluster:
+    with Cluster(1, "512M", FORMAT_1_ARGUMENTS) as cluster:
         root, layout = cluster.get_path(0), Layout(cluster)
         offsets = []
         for index in range(FILE_COUNT):
             write_file(f"{root}/{index}", b"x" * MIB)
             offsets.append(layout.get_record_offset(os.stat(f"{root}/{index}").st_ino))
-        run_rollfs("upgrade", "finalize", root, "--format", 2)
+        convert_offline(cluster)
         if "--control" not in sys.argv:
             run_rollfs("scrub", "start", root, "--add-checksums", "--rate", "4M")
         run_rollfs("freeze", root, "--timeout", "60s")

@@ -10,12 +10,13 @@ import sys
 
 from disk_image import SECTOR_SIZE, Layout, access_image, get_disk_url
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 USER_ID, FILE_COUNT = 1234, 8
 
 
 def main() -> int:
-    with Cluster(1, "512M", ("--format", 1)) as cluster:
+    with Cluster(1, "512M", FORMAT_1_ARGUMENTS) as cluster:
         root = cluster.get_path(0)
         for index in range(FILE_COUNT):
             write_file(f"{root}/{index}", bytes(MIB))
@@ -25,8 +26,7 @@ def main() -> int:
         cluster.control_node(0, "stop")
         if "--control" not in sys.argv:
             access_image(cluster, layout.group_offsets[group] + SECTOR_SIZE + 100, data=b"damaged!")
-        cluster.control_node(0, "start")
-        print(run_rollfs("upgrade", "finalize", root, "--format", 2).stdout, end="")
+        convert_offline(cluster)
         cluster.control_node(0, "stop")
         print(run_rollfs("fsck", get_disk_url(cluster), "--repair").stdout, end="")
         cluster.control_node(0, "start")

@@ -7,8 +7,8 @@ from disk_image import CHECKPOINT_TIMEOUT, LOG_OFFSET, access_image
 from fault_cluster import Cluster, exit_with_verdict, write_file
 
 
-def run_scenario(disk_format: int = 2) -> int:
-    with Cluster(2, arguments=("--format", disk_format)) as cluster:
+def run_scenario() -> int:
+    with Cluster(2) as cluster:
         statuses = cluster.wait_until_healthy()
         writer = next(node for node, status in enumerate(statuses) if status["node_id"] == 0)
         write_file(cluster.get_path(writer, "asset"), b"data")

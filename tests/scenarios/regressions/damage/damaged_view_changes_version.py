@@ -31,7 +31,7 @@ def damage_newest_view(cluster: Cluster) -> None:
 
 
 def get_version_after_outage(commands: list[str]) -> str:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         for command in commands:
             run_rollfs("upgrade", command, cluster.get_path(0))
             time.sleep(3)  # Every heartbeat then names the newest view.
@@ -51,7 +51,7 @@ def get_version_after_outage(commands: list[str]) -> str:
 
 
 def main() -> int:
-    expected = {"rollback": "1.2", "finalize": "1.3"}
+    expected = {"rollback": "1.3", "finalize": "1.4"}
     actual = {
         "rollback": get_version_after_outage(["rollback"]),
         "finalize": get_version_after_outage(["rollback", "finalize"]),

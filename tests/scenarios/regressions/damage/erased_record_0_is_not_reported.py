@@ -25,7 +25,7 @@ def is_damage_listed(cluster: Cluster) -> bool:
 
 def has_violation(has_old_limit: bool) -> bool:
     is_damaged = "--control" not in sys.argv
-    with Cluster(1, "256M") as cluster:
+    with Cluster(1, "256M", ("-o", "max_protocol=1.3")) as cluster:
         root = cluster.get_path(0)
         if has_old_limit:
             cluster.control_node(0, "stop")

@@ -1,5 +1,5 @@
-"""After a repair that lacks space, release 1.2.1 can mount a volume at protocol 1.2.
-Needs ROLLFS_1_2_1_BINARY. --control leaves enough free inodes for the repair.
+"""After a repair that lacks space, release 1.3.1 can mount a volume at protocol 1.3.
+Needs ROLLFS_1_3_1_BINARY. --control leaves enough free inodes for the repair.
 """
 
 import contextlib
@@ -8,6 +8,7 @@ import sys
 
 from disk_image import Layout
 from fault_cluster import MIB, Cluster, exit_with_verdict, read_file, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -30,8 +31,8 @@ def damage_record(cluster: Cluster, number: int) -> None:
 
 
 def run_scenario() -> int:
-    release = os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"])
-    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.2"]) as cluster:
+    release = PREVIOUS_BINARY
+    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.3"]) as cluster:
         root = cluster.get_path(0)
         with contextlib.suppress(OSError):  # ENOSPC ends the loop.
             for index in range(100 if IS_CONTROL else 10000):

@@ -23,8 +23,8 @@ def release_writes(cluster: Cluster) -> int:
     return int(cluster.inject_fault("release-writes").stdout.split()[1])
 
 
-def main(disk_format: int = 2) -> int:
-    with Cluster(3, arguments=("--format", disk_format)) as cluster:
+def main() -> int:
+    with Cluster(3) as cluster:
         write_count, expected = 0, b""
         write_file(cluster.get_path(1, "file"), expected)
         for options in ((), ("--disconnect",)):

@@ -9,15 +9,16 @@ import os
 import sys
 
 from fault_cluster import MIB, ControlledCluster, exit_with_verdict, run_rollfs
+from releases import FORMAT_1_ARGUMENTS, convert_live
 
 
 def main() -> int:
-    with ControlledCluster(1, "128M", ("--format", 1)) as cluster:
+    with ControlledCluster(1, "128M", FORMAT_1_ARGUMENTS) as cluster:
         root = cluster.get_path(0)
         with open(os.open(root, os.O_TMPFILE | os.O_RDWR), "wb", buffering=0) as file:
             file.write(bytes(MIB))
             os.fsync(file.fileno())
-            run_rollfs("upgrade", "finalize", root, "--format", 2)
+            convert_live(cluster)
             if "--control" not in sys.argv:
                 run_rollfs("scrub", "start", root, "--add-checksums", "--wait")
             directory = os.open("/proc/self/fd", os.O_RDONLY)

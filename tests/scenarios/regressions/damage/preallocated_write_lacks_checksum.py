@@ -17,9 +17,9 @@ from fault_cluster import (
     Cluster,
     exit_with_verdict,
     read_file,
-    run_rollfs,
     write_file,
 )
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 IS_CONVERTED, TAG, DAMAGED_COUNT = "--converted" in sys.argv, b"damage me", 20
 VOLUME_SIZE, FILE_SIZE, FILE_COUNT = 384 * MIB, 384 * KIB, 700
@@ -34,12 +34,10 @@ def damage_tagged_blocks(cluster: Cluster) -> None:
 
 
 def main(old_binary: str | None = None) -> int:
-    arguments = ["--disk-latency", "0us", "--format", 1 if IS_CONVERTED else 2]
+    arguments = ["--disk-latency", "0us", *(FORMAT_1_ARGUMENTS if IS_CONVERTED else ())]
+    arguments += ["--binary", old_binary] if old_binary else []
     with Cluster(1, str(VOLUME_SIZE), arguments) as cluster:
         paths = [cluster.get_path(0, f"frame{index}") for index in range(FILE_COUNT)]
-        if old_binary:
-            cluster.control_node(0, "stop")
-            cluster.control_node(0, "start", "--binary", old_binary)
         for path in paths:
             with open(path, "wb", 0) as file:
                 if IS_CONVERTED:
@@ -50,7 +48,7 @@ def main(old_binary: str | None = None) -> int:
             cluster.control_node(0, "stop")
             cluster.control_node(0, "start", "--binary", BINARY)
         if IS_CONVERTED:
-            run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+            convert_offline(cluster)
         with open(cluster.get_path(0, "filler"), "wb", 0) as filler:
             for size in () if "--control" in sys.argv else (MIB, BLOCK_SIZE):
                 with contextlib.suppress(OSError):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from disk_image import Layout, access_image, flip_bit
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 FILE_COUNT = 40
 ENVELOPE_SIZE = 32
@@ -31,12 +32,12 @@ def damage_first_bucket(cluster: Cluster) -> None:
 
 
 def convert_volume(cluster: Cluster) -> None:
-    run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", "2")
+    convert_offline(cluster)
     time.sleep(2)  # The node learns of the end of the conversion within 1 s.
 
 
 def main() -> int:
-    with Cluster(1, "256M", ["--format", "1", "--disk-latency", "0s"]) as cluster:
+    with Cluster(1, "256M", [*FORMAT_1_ARGUMENTS, "--disk-latency", "0s"]) as cluster:
         directory = Path(cluster.get_path(0, "shots"))
         directory.mkdir()
         for index in range(FILE_COUNT):

@@ -7,10 +7,13 @@ import os
 
 from disk_image import CHUNK_SIZE, Layout, access_image, get_disk_url
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs
+from releases import convert_offline
 
 
 def run_scenario() -> int:
-    with Cluster(1, "64M", ["--disk-latency", "0us", "-o", "max_protocol=1.2"]) as cluster:
+    with Cluster(
+        1, "64M", ["--disk-latency", "0us", "--binary", os.environ["ROLLFS_1_2_0_BINARY"]]
+    ) as cluster:
         mountpoint = cluster.get_path(0)
         cluster.control_node(0, "stop")
         chunks = {
@@ -31,7 +34,7 @@ def run_scenario() -> int:
         cluster.control_node(0, "stop")
         access_image(cluster, Layout(cluster).group_offsets[0] + 100, data=b"damaged!")
         run_rollfs("fsck", get_disk_url(cluster), "--repair")
-        cluster.control_node(0, "start")
+        convert_offline(cluster)
         file_count = sum(len(files) for _, _, files in os.walk(mountpoint))
     print(f"expected 0 files, actual {file_count}")
     return int(file_count > 0)

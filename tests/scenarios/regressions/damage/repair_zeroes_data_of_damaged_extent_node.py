@@ -10,6 +10,7 @@ import subprocess
 
 from disk_image import BLOCK_SIZE, SECTOR_SIZE, Layout, access_image, get_disk_url
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 from uncommitted_changes import get_error
 
 EXTENT_COUNT = 60
@@ -18,7 +19,7 @@ ROOT_PATTERN = re.compile(rb"\x01\0\x01\0\0{8}\x01\0\0.(.{8})", re.DOTALL)
 
 
 def has_violation(disk_format: int) -> bool:
-    with Cluster(2, "128M", ("--format", disk_format)) as cluster:
+    with Cluster(2, "128M", FORMAT_1_ARGUMENTS if disk_format == 1 else ()) as cluster:
         root, paths = cluster.get_path(0), [cluster.get_path(node, "sparse") for node in range(2)]
         with open(paths[0], "wb") as file:
             for index in range(EXTENT_COUNT):
@@ -33,8 +34,7 @@ def has_violation(disk_format: int) -> bool:
         (leaf,) = ROOT_PATTERN.findall(inode)
         access_image(cluster, int.from_bytes(leaf, "little") * BLOCK_SIZE, data=bytes(BLOCK_SIZE))
         run_rollfs("fsck", get_disk_url(cluster), "--repair")
-        for node in range(2):
-            cluster.control_node(node, "start")
+        convert_offline(cluster)
         is_listed = True
         if disk_format == 2:
             run_rollfs("snapshot", "create", root, "after")

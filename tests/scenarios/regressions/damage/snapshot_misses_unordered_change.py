@@ -6,13 +6,13 @@ next heartbeat.
 
 import contextlib
 import os
+from collections.abc import Sequence
 
 from disk_image import CHUNK_SIZE, copy_chunks, mount_snapshot
 from fault_cluster import MIB, Cluster, exit_with_verdict, write_file
 
 
-def run_scenario(disk_format: int = 2) -> int:
-    arguments = ("--format", disk_format)
+def run_scenario(arguments: Sequence[object] = ()) -> int:
     with Cluster(1, "64M", arguments) as production, Cluster(1, "64M") as backup:
         backup.control_node(0, "stop")
         write_file(production.get_path(0, "public"), b"p" * 24 * MIB)

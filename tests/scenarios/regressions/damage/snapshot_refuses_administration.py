@@ -7,7 +7,7 @@ COMMANDS = (["grow"], ["enable-acls"], ["upgrade", "finalize"])
 
 
 def run_scenario() -> int:
-    with Cluster(1, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with Cluster(1, arguments=["-o", "max_protocol=1.3"]) as cluster:
         cluster.control_node(0, "stop")
         with mount_snapshot(cluster) as mountpoint:
             errors = [run_rollfs(*command, mountpoint, check=False).stderr for command in COMMANDS]

@@ -8,22 +8,22 @@ import os
 import subprocess
 import sys
 
-from disk_image import Layout
+from disk_image import Layout, get_disk_url
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS
 
 CONVERSION_TIMEOUT = 30
 
 
 def main() -> int:
-    with Cluster(1, "256M", ["--format", "1"]) as cluster:
+    with Cluster(1, "256M", FORMAT_1_ARGUMENTS) as cluster:
         for name in ("first", "damaged", "last"):
             write_file(cluster.get_path(0, name), name.encode())
         offset = Layout(cluster).get_record_offset(os.stat(cluster.get_path(0, "damaged")).st_ino)
         cluster.control_node(0, "stop")
         if "--control" not in sys.argv:
             cluster.inject_fault("unreadable-sector", "--offset", offset)
-        cluster.control_node(0, "start")
-        arguments = ("upgrade", "finalize", cluster.get_path(0), "--format", "2")
+        arguments = ("upgrade", "convert", get_disk_url(cluster))
         try:
             run_rollfs(*arguments, timeout=CONVERSION_TIMEOUT)
         except subprocess.TimeoutExpired:

@@ -1,4 +1,4 @@
-"""No marker of a file lock stays after a return to release 1.3.0, or once a killed mount is unused.
+"""No marker of a file lock stays after a return to release 1.3.1, or once a killed mount is unused.
 
 A live upgrade to this release keeps the marker. The next mount of any volume removes those of the
 killed mount.
@@ -10,6 +10,7 @@ from pathlib import Path
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
 from regressions.locks.lost_lock_holder_uses_other_path import start_holder
+from releases import PREVIOUS_BINARY
 
 MARKER_DIRECTORY = Path("/run/rollfs-locks")
 
@@ -24,7 +25,7 @@ def main() -> int:
     actual = {}
     with Cluster(2) as cluster:
         holder = start_holder(cluster.get_path(1, "lock"))
-        binaries = {"upgrade": BINARY, "downgrade": os.environ["ROLLFS_1_3_0_BINARY"]}
+        binaries = {"upgrade": BINARY, "downgrade": PREVIOUS_BINARY}
         for step, binary in (*binaries.items(), ("second upgrade", BINARY)):
             run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", binary)
             cluster.wait_until_healthy()

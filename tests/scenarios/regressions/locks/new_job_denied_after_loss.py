@@ -11,6 +11,7 @@ import sys
 import time
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 JOB_SOURCE = """
 import ctypes, errno, fcntl, mmap, os, sys, time
@@ -60,10 +61,10 @@ def wait_for_rejoin(cluster: Cluster) -> None:
 
 def main() -> int:
     results = {}
-    with Cluster(3, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with Cluster(3, arguments=["-o", "max_protocol=1.3"]) as cluster:
         directory = cluster.get_path(1)
         write_file(f"{directory}/lock", b"x")
-        run_rollfs("upgrade", "node", directory, "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
+        run_rollfs("upgrade", "node", directory, "--binary", PREVIOUS_BINARY)
         holder = start_job(directory, "holder")
         run_rollfs("node", "evict", cluster.get_path(0), "node-1")
         wait_for_rejoin(cluster)

@@ -1,28 +1,29 @@
 """Lost stores block the rename of each directory with a link, also if that is from disk format 1.
 
-This release links a file on format 1, and converts the volume. Node 1 then loses stores to the
-file, and node 0 renames both directories. --control makes the link after the conversion.
+Release 1.3.1 links a file on format 1, and this one converts the volume. Node 1 then loses stores
+to the file, and node 0 renames both directories. --control makes the link after the conversion.
 """
 
 import errno
 import os
 import sys
 
-from fault_cluster import KIB, ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import KIB, ControlledCluster, exit_with_verdict, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 from uncommitted_changes import evict_node, get_error, hold_stores
 
 DIRECTORIES = ("output", "cache")
 
 
 def main() -> int:
-    with ControlledCluster(3, arguments=["--format", 1]) as cluster:
+    with ControlledCluster(3, arguments=FORMAT_1_ARGUMENTS) as cluster:
         root, is_control = cluster.get_path(0), "--control" in sys.argv
         for name in DIRECTORIES:
             os.mkdir(f"{root}/{name}")
         write_file(f"{root}/output/frame", b"p" * 16 * KIB)
         if not is_control:
             os.link(f"{root}/output/frame", f"{root}/cache/frame")
-        run_rollfs("upgrade", "finalize", root, "--format", 2)
+        convert_offline(cluster)
         if is_control:
             os.link(f"{root}/output/frame", f"{root}/cache/frame")
         with hold_stores(cluster, "output/frame"):

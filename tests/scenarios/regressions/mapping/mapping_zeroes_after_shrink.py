@@ -58,7 +58,7 @@ def count_damaged_records(cluster: Cluster, name: str) -> int:
 
 def run_test() -> int:
     damaged_count = 0
-    for protocol in ("1.3", "1.2"):
+    for protocol in ("1.4", "1.3"):
         with Cluster(2, arguments=["-o", f"max_protocol={protocol}"]) as cluster:
             damaged_count += count_damaged_records(cluster, f"log-{protocol}")
     return int(damaged_count > 0)

@@ -1,23 +1,23 @@
-"""After the upgrade from 1.3.0, a job that lost stores under it, or its readers, get an error.
+"""After the upgrade from 1.3.1, a job that lost stores under it, or its readers, get an error.
 
-The jobs on node 1 store, and its daemon of release 1.3.0 crashes. It rejoins and is upgraded while
+The jobs on node 1 store, and its daemon of release 1.3.1 crashes. It rejoins and is upgraded while
 they are idle. Then each calls munmap and exits with status 0, as in upgrade_hides_lost_stores.
 --control upgrades before the stores.
 """
 
-import os
 import sys
 import time
 
 from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs, write_file
 from regressions.mapping.exit_hides_lost_stores import DATA, classify_result, start_process
 from regressions.mapping.upgrade_hides_lost_stores import VARIANTS, run_job
+from releases import PREVIOUS_BINARY
 
 
 def main() -> int:
     with ControlledCluster(2) as cluster:
         upgrade = ("upgrade", "node", cluster.get_path(1), "--binary")
-        run_rollfs(*upgrade, os.environ["ROLLFS_1_3_0_BINARY"])
+        run_rollfs(*upgrade, PREVIOUS_BINARY)
         if "--control" in sys.argv:
             run_rollfs(*upgrade, BINARY)
         for name in VARIANTS:

@@ -12,8 +12,8 @@ from node_log import wait_for_log_line
 from uncommitted_changes import STORED_DATA, evict_node, hold_stores
 
 
-def main(disk_format: int = 2) -> int:
-    with ControlledCluster(3, arguments=("--format", disk_format)) as cluster:
+def main() -> int:
+    with ControlledCluster(3) as cluster:
         write_file(cluster.get_path(1, "frame.tmp"), b"first")
         with hold_stores(cluster, "frame.tmp"):
             evict_node(cluster, 1)

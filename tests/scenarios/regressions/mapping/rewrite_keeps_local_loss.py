@@ -15,8 +15,8 @@ from uncommitted_changes import hold_stores
 NAMES = ("early", "reported")
 
 
-def main(disk_format: int = 2) -> int:
-    with ControlledCluster(3, arguments=("--format", disk_format)) as cluster:
+def main() -> int:
+    with ControlledCluster(3) as cluster:
         for name in NAMES:
             write_file(cluster.get_path(1, name), b"first")
         early, reported = (cluster.get_path(0, name) for name in NAMES)

@@ -10,6 +10,7 @@ import sys
 
 from disk_image import Layout, access_image, get_disk_url
 from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 FILE_SIZE = MIB
 SLOT_HEADER_OFFSET = 1032 * KIB  # With 8 slots.
@@ -26,7 +27,7 @@ def store_data(path: str) -> None:
 
 def main() -> int:
     # Format 2 detects the stale bitmaps, and so gives no block two owners.
-    with Cluster(1, "256M", ["--format", 1]) as cluster:
+    with Cluster(1, "256M", FORMAT_1_ARGUMENTS) as cluster:
         path = cluster.get_path(0, "mapped")
         write_file(path, b"o" * FILE_SIZE)
         for name in ("first", "second"):
@@ -52,7 +53,7 @@ def main() -> int:
         cluster.control_node(0, "stop")
         report = run_rollfs("fsck", get_disk_url(cluster), "--repair", check=False)
         assert "--control" in sys.argv or "not repaired" in report.stdout, report.stdout
-        cluster.control_node(0, "start")
+        convert_offline(cluster)
         writer = multiprocessing.get_context("fork").Process(target=store_data, args=(path,))
         writer.start()
         writer.join(60)

@@ -1,6 +1,6 @@
 """A working directory from before the upgrade follows a rename after the finalize.
 
-Under the previous release (ROLLFS_1_2_1_BINARY), a job on node 0 enters shot/work, and the node
+Under the previous release, a job on node 0 enters shot/work, and the node
 then uses more files than its cache holds. The cluster is upgraded live and finalized. Node 1
 renames shot to archive and creates a new shot/work. The job's working directory still has the old
 path, which now names a different directory. --control upgrades the cluster before the job starts.
@@ -12,6 +12,7 @@ import sys
 import time
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
+from releases import PREVIOUS_BINARY
 
 FILE_COUNT = 8000  # Exceeds the limit of cached locks for cache_size=8M.
 
@@ -25,7 +26,7 @@ def upgrade_cluster(cluster: Cluster) -> None:
 def run_test() -> int:
     arguments = [
         "--binary",
-        os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"]),
+        PREVIOUS_BINARY,
         "-o",
         "cache_size=8M",
     ]

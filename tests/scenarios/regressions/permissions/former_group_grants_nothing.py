@@ -45,7 +45,7 @@ def run_test() -> int:
         "user_namespace": (0, 0, 0o4755, chown_in_user_namespace),
     }
     actual = []
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))  # No chown reaches the other kernel.
         for name, (user_id, group_id, mode, change_file) in cases.items():
             path = cluster.get_path(0, name)

@@ -2,7 +2,7 @@
 
 That caller has no capability. Its truncate, unlink in a sticky directory, or mkdir starts during
 the chown. If it succeeds, the time that it sets must precede the return of the chown. The network's
-round trip of 20 ms only widens the race, and so does protocol 1.2, which pushes no new owner.
+round trip of 20 ms only widens the race, and so does protocol 1.3, which pushes no new owner.
 """
 
 import ctypes
@@ -37,9 +37,9 @@ def serve_calls(connection: Connection) -> None:
 
 def main() -> int:
     late_counts: Counter[str] = Counter()
-    cluster = Cluster(2, arguments=["--network-rtt", "20ms", "--format", 1])
+    cluster = Cluster(2, arguments=["--network-rtt", "20ms"])
     with cluster, mount_node(cluster, is_traced=False) as mountpoint:
-        run_rollfs("upgrade", "rollback", cluster.get_path(0), "--to", "1.2")
+        run_rollfs("upgrade", "rollback", cluster.get_path(0), "--to", "1.3")
         connection, job_connection = multiprocessing.Pipe()
         job = multiprocessing.Process(target=serve_calls, args=(job_connection,), daemon=True)
         job.start()

@@ -1,6 +1,6 @@
 """The mount alone decides the durability of a file from disk format 1 (docs/durability.md).
 
-Release 1.2.1 creates the file. After the conversion, its directory gets
+Release 1.3.1 creates the file. After the conversion, its directory gets
 user.rollfs.durability=close, while the mounts keep durability=write. Node 1 appends to the file and
 is killed, so every returned write must be readable on node 0. --control omits the attribute.
 """
@@ -8,29 +8,24 @@ is killed, so every returned write must be readable on node 0. --control omits t
 import contextlib
 import os
 import sys
-import time
 
 from fault_cluster import (
-    BINARY,
     ControlledCluster,
     exit_with_verdict,
     read_file,
-    run_rollfs,
     write_file,
 )
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 RECORD = b"r" * 1000
 RECORD_COUNT = 50
 
 
 def main() -> int:
-    with ControlledCluster(2, arguments=["--binary", os.environ["ROLLFS_1_2_1_BINARY"]]) as cluster:
+    with ControlledCluster(2, arguments=FORMAT_1_ARGUMENTS) as cluster:
         os.mkdir(cluster.get_path(0, "renders"))
         write_file(cluster.get_path(0, "renders/log"), RECORD)
-        for node in range(2):
-            run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", BINARY)
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", "2")
-        time.sleep(2)  # Each node learns of the end of the conversion within 1 s.
+        convert_offline(cluster)
         if "--control" not in sys.argv:
             os.setxattr(cluster.get_path(0, "renders"), "user.rollfs.durability", b"close")
         descriptor = os.open(cluster.get_path(1, "renders/log"), os.O_WRONLY | os.O_APPEND)

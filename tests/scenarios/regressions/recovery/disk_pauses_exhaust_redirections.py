@@ -15,6 +15,7 @@ from multiprocessing.queues import Queue
 from multiprocessing.synchronize import Barrier, Event
 
 from fault_cluster import ControlledCluster, exit_with_verdict, run_rollfs
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 NODE_COUNT, THREAD_COUNT, FILES_PER_THREAD = 6, 16, 500
 MAX_PAUSE_COUNT = 8
@@ -45,8 +46,8 @@ def run_job(root: str, barrier: Barrier, stop: Event, results: Queue) -> None:
 
 def main() -> int:
     duration = 3 if "--control" in sys.argv else 11
-    with ControlledCluster(NODE_COUNT, "2T", ("--format", 1)) as cluster:
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+    with ControlledCluster(NODE_COUNT, "2T", FORMAT_1_ARGUMENTS) as cluster:
+        convert_offline(cluster)
         barrier = multiprocessing.Barrier(NODE_COUNT * THREAD_COUNT + 1)
         stop, results = multiprocessing.Event(), multiprocessing.Queue()
         for node in range(NODE_COUNT):

@@ -24,6 +24,7 @@ from fault_cluster import (
     run_rollfs,
     write_file,
 )
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 from uncommitted_changes import start_call
 
 NODE_COUNT, FILE_COUNT = 7, 90
@@ -79,8 +80,8 @@ def start_mount(cluster: ControlledCluster, mountpoint: str) -> subprocess.Popen
 
 
 def main() -> int:
-    with ControlledCluster(NODE_COUNT, arguments=("--format", 1)) as cluster:
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
+    with ControlledCluster(NODE_COUNT, arguments=FORMAT_1_ARGUMENTS) as cluster:
+        convert_offline(cluster)
         statuses = cluster.wait_until_healthy()
         writer, paused, checker = [
             node for node, status in enumerate(statuses) if not status["is_coordinator"]

@@ -7,7 +7,7 @@ import errno
 import os
 import subprocess
 
-from empty_lost_files import lose_first_writes, start_mixed_cluster
+from empty_lost_files import lose_first_writes, start_old_cluster
 from fault_cluster import exit_with_verdict, read_file, run_rollfs, write_file
 from uncommitted_changes import get_error
 
@@ -31,7 +31,7 @@ def list_successful_copies(directory: str, copy_path: str) -> list[str]:
 
 
 def main() -> int:
-    with start_mixed_cluster() as cluster:
+    with start_old_cluster() as cluster:
         lose_first_writes(cluster, "frame", "accepted", "truncated", "overwritten", "appended")
         os.chdir(cluster.get_path(0))
         if get_error(read_file, "frame") != errno.EIO:

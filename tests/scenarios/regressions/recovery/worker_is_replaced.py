@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, get_time, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 
 def find_worker(cluster: Cluster) -> int:
@@ -44,7 +45,7 @@ def check_changes(cluster: Cluster, directory: int, file: int, step: int) -> boo
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         os.mkdir(cluster.get_path(0, "0"))
         write_file(cluster.get_path(0, "file"), bytes(100))
         descriptors = [os.open(cluster.get_path(1, name), os.O_RDONLY) for name in ("0", "file")]
@@ -61,8 +62,8 @@ def run_test() -> int:
         worker = find_worker(cluster)
         results.append(check_changes(cluster, *descriptors, 2))
 
-        run_rollfs("upgrade", "rollback", cluster.get_path(0), "--to", "1.2")
-        for binary in (os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"]), BINARY):
+        run_rollfs("upgrade", "rollback", cluster.get_path(0), "--to", "1.3")
+        for binary in (PREVIOUS_BINARY, BINARY):
             run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", binary)
             wait_for_exit(worker)
         run_rollfs("upgrade", "finalize", cluster.get_path(0))

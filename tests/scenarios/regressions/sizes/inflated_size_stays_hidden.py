@@ -1,4 +1,4 @@
-"""Under protocol 1.2, calls are right after each event that leaves a cached size inflated."""
+"""Under protocol 1.3, calls are right after each event that leaves a cached size inflated."""
 
 import os
 import resource
@@ -14,6 +14,7 @@ from fault_cluster import (
     write_file,
 )
 from inflated_size import inflate_size
+from releases import PREVIOUS_BINARY
 
 RECORD = b"x" * 1000
 
@@ -30,7 +31,7 @@ def main() -> int:
         if actual != expected:
             failures.append(f"{name}: expected={expected} actual={actual}")
 
-    with ControlledCluster(2, arguments=["--format", "1"]) as cluster:
+    with ControlledCluster(2) as cluster:
         remote_path, root = cluster.get_path(0, "log"), cluster.get_path(1)
 
         def append_remotely() -> int:
@@ -65,7 +66,7 @@ def main() -> int:
         check_value("copy after a crash", append_remotely(), count_copied_bytes(descriptor))
 
         expire_lease()
-        for binary in (BINARY, os.environ["ROLLFS_1_2_1_BINARY"], BINARY):
+        for binary in (BINARY, PREVIOUS_BINARY, BINARY):
             size = append_remotely()
             run_rollfs("upgrade", "node", root, "--binary", binary)
             os.pwritev(descriptor, [RECORD], 0, os.RWF_APPEND)

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, a posix_fallocate of over 1 GiB keeps what another node writes meanwhile.
+"""Under protocol 1.3, a posix_fallocate of over 1 GiB keeps what another node writes meanwhile.
 
---control stays at protocol 1.3.
+--control stays at protocol 1.4.
 """
 
 import multiprocessing
@@ -18,7 +18,7 @@ def allocate_file(path: str) -> None:
 
 
 def main() -> int:
-    with Cluster(2, size="4G", arguments=["--format", "1"]) as cluster:
+    with Cluster(2, size="4G") as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         allocator = multiprocessing.Process(target=allocate_file, args=[cluster.get_path(0, "f")])

@@ -1,4 +1,4 @@
-"""Under protocol 1.2, sendfile() of a log that two nodes append to gives no EIO beside links.
+"""Under protocol 1.3, sendfile() of a log that two nodes append to gives no EIO beside links.
 
 --control omits the links.
 """
@@ -38,7 +38,7 @@ def count_copy_errors(path: str, deadline: float) -> int:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster, ProcessPoolExecutor(4) as executor:
+    with Cluster(2) as cluster, ProcessPoolExecutor(4) as executor:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         paths, deadline = [cluster.get_path(node, "log") for node in (0, 1)], get_time() + 40
         write_file(paths[0], b"x")

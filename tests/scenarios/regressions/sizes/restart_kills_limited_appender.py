@@ -3,7 +3,6 @@
 --control omits both. Python ignores the SIGXFSZ that ends other programs.
 """
 
-import os
 import resource
 import sys
 
@@ -16,6 +15,7 @@ from fault_cluster import (
     write_file,
 )
 from inflated_size import inflate_size
+from releases import PREVIOUS_BINARY
 
 
 def append_after_restart(cluster: ControlledCluster, event: str) -> bytes | str:
@@ -24,7 +24,7 @@ def append_after_restart(cluster: ControlledCluster, event: str) -> bytes | str:
             command = ("upgrade", "node", cluster.get_path(0), "--binary", binary)
             cluster.controller.apply(run_rollfs, command)
 
-    upgrade_node(os.environ["ROLLFS_1_2_1_BINARY"])
+    upgrade_node(PREVIOUS_BINARY)
     with open(cluster.get_path(0, event), "a+b", buffering=0) as log:
         log.write(b"first\n")
         upgrade_node(BINARY)
@@ -45,7 +45,7 @@ def append_after_restart(cluster: ControlledCluster, event: str) -> bytes | str:
 def main() -> int:
     events = ["none"] if "--control" in sys.argv else ["crash", "upgrade"]
     expected = b"first\nsecond\nremote\nthird\n"
-    with ControlledCluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with ControlledCluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, resource.RLIM_INFINITY))
         results = {event: append_after_restart(cluster, event) for event in events}
     print(f"logs: {expected=}, actual {results}")

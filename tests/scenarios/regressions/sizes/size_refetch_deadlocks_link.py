@@ -1,4 +1,4 @@
-"""Under protocol 1.2, a sendfile() at the end of a log does not deadlock with a remote link().
+"""Under protocol 1.3, a sendfile() at the end of a log does not deadlock with a remote link().
 
 --rename renames the log instead. --control only appends to it.
 """
@@ -33,7 +33,7 @@ def change_log(path: str, deadline: float) -> None:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(cluster.get_path(0, "log"), b"x")
         deadline = get_time() + DURATION_S

@@ -1,6 +1,6 @@
 """The conversion counts every file toward its owner, also on a volume without a free inode.
 
-Release 1.2.1 stores 1 MiB for each of 40 users, and uses up the inodes. After the conversion,
+Release 1.3.1 stores 1 MiB for each of 40 users, and uses up the inodes. After the conversion,
 `quota get` on each node must show 1 MiB for each user, or not claim to be exact. --control leaves
 inodes free.
 """
@@ -10,10 +10,10 @@ import itertools
 import json
 import os
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 USER_IDS = range(2000, 2040)
 THREAD_COUNT = 8
@@ -27,7 +27,7 @@ def create_empty_files(directory: str) -> None:
 
 
 def main() -> int:
-    arguments = ["--binary", os.environ["ROLLFS_1_2_1_BINARY"], "--disk-latency", "0s"]
+    arguments = [*FORMAT_1_ARGUMENTS, "--disk-latency", "0s"]
     with Cluster(2, "128M", arguments) as cluster, ThreadPoolExecutor(THREAD_COUNT) as executor:
         mountpoint = cluster.get_path(0)
         for user_id in USER_IDS:
@@ -37,10 +37,7 @@ def main() -> int:
         if "--control" not in sys.argv:
             list(executor.map(create_empty_files, directories))
             create_empty_files(f"{mountpoint}/last")
-        for node in range(2):
-            run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", BINARY)
-        run_rollfs("upgrade", "finalize", mountpoint, "--format", "2")
-        time.sleep(2)  # Each node learns of the end of the conversion within 1 s.
+        convert_offline(cluster)
         wrong_count = 0
         for node, user_id in itertools.product(range(2), USER_IDS):
             result = run_rollfs("quota", "get", cluster.get_path(node), "--user", user_id, "--json")

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, an fallocate that fails with ENOSPC leaves the size unchanged.
+"""Under protocol 1.3, an fallocate that fails with ENOSPC leaves the size unchanged.
 
-Two nodes each allocate 60% of the free space at once. --control stays at protocol 1.2.
+Two nodes each allocate 60% of the free space at once. --control stays at protocol 1.3.
 """
 
 import errno
@@ -24,7 +24,7 @@ def get_size_after_failure(path: str, size: int, barrier: threading.Barrier) -> 
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster, ThreadPoolExecutor(2) as executor:
+    with Cluster(2) as cluster, ThreadPoolExecutor(2) as executor:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         usage, barrier = os.statvfs(cluster.get_path(0)), threading.Barrier(2)

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, FALLOC_FL_ZERO_RANGE succeeds, and keeps the blocks of a file.
+"""Under protocol 1.3, FALLOC_FL_ZERO_RANGE succeeds, and keeps the blocks of a file.
 
-Another node keeps appending to the full volume. --control stays at protocol 1.3.
+Another node keeps appending to the full volume. --control stays at protocol 1.4.
 """
 
 import contextlib
@@ -38,7 +38,7 @@ def zero_file(descriptor: int) -> int:
 
 
 def main() -> int:
-    with Cluster(2, size="512M", arguments=["--format", "1"]) as cluster:
+    with Cluster(2, size="512M") as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         with open(cluster.get_path(1, "file"), "w+b", buffering=0) as file:

@@ -29,8 +29,8 @@ def store_to_holes(directory: str) -> None:
         mapping.flush()
 
 
-def run_test(disk_format: int = 1) -> int:
-    with start_fragmented_cluster(APPEND_COUNT, disk_format) as cluster:
+def run_test() -> int:
+    with start_fragmented_cluster(APPEND_COUNT) as cluster:
         os.unlink(cluster.get_path(0, "removed"))
         time.sleep(10)
         process = multiprocessing.Process(target=store_to_holes, args=(cluster.get_path(0),))

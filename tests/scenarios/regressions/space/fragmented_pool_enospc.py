@@ -32,9 +32,9 @@ def write_scratch_file(file: BinaryIO) -> str:
         return errno.errorcode[error.errno]
 
 
-def run_test(disk_format: int = 1) -> int:
+def run_test() -> int:
     with (
-        start_fragmented_cluster(APPEND_COUNT, disk_format) as cluster,
+        start_fragmented_cluster(APPEND_COUNT) as cluster,
         contextlib.ExitStack() as stack,
     ):
         if not IS_CONTROL:

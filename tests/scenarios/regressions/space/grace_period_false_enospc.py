@@ -1,4 +1,4 @@
-"""fallocate on a node of release 1.2.1 can use the space of orphans in their grace period.
+"""fallocate on a node of release 1.3.1 can use the space of orphans in their grace period.
 
 An idle node is killed. Node 0 removes the only file, which no process has open. 5 s later, node 1
 preallocates the same size, which must succeed (STALL-3, SPC-1). The control omits the kill.
@@ -10,6 +10,7 @@ import sys
 import time
 
 from fault_cluster import MIB, Cluster, exit_with_verdict
+from releases import PREVIOUS_BINARY
 
 FILE_SIZE_MIB = 700
 
@@ -24,9 +25,9 @@ def preallocate_file(path: str) -> str:
 
 
 def main() -> int:
-    with Cluster(3, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with Cluster(3, arguments=["-o", "max_protocol=1.3"]) as cluster:
         cluster.control_node(1, "stop")
-        cluster.control_node(1, "start", "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
+        cluster.control_node(1, "start", "--binary", PREVIOUS_BINARY)
         if preallocate_file(cluster.get_path(1, "removed")) != "ok":
             return 2
         if "--control" not in sys.argv:

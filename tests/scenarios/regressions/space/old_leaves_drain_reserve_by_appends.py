@@ -1,15 +1,14 @@
-"""On a full volume of format 2, appends to blocks that release 1.2.0 has preallocated succeed.
+"""On a full, converted volume, appends to blocks that release 1.2.0 has preallocated succeed.
 
-So does a large overwrite afterward. --control keeps format 1, where they use up the reserve.
+So does a large overwrite afterward.
 """
 
 import contextlib
 import ctypes
 import os
-import sys
-import time
 
-from fault_cluster import BINARY, KIB, MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from fault_cluster import KIB, MIB, Cluster, exit_with_verdict, write_file
+from releases import convert_offline
 
 BLOCK_SIZE, FILE_COUNT, ROOT_CAPACITY, KEEP_SIZE = 4 * KIB, 700, 18, 1
 libc = ctypes.CDLL(None, use_errno=True)
@@ -24,19 +23,14 @@ def create_file_with_full_root(path: str) -> None:
         assert libc.fallocate(file.fileno(), KEEP_SIZE, offset, length) == 0
 
 
-def run_test(converts_volume: bool) -> int:
+def run_test() -> int:
     options = ["--binary", os.environ["ROLLFS_1_2_0_BINARY"], "--disk-latency", "0us"]
     with Cluster(1, "128M", options) as cluster:
         paths = [cluster.get_path(0, str(index)) for index in range(FILE_COUNT)]
         for path in paths:
             create_file_with_full_root(path)
         write_file(cluster.get_path(0, "plain"), b"a" * MIB)
-        cluster.control_node(0, "stop")
-        cluster.control_node(0, "start", "--binary", BINARY)
-        if converts_volume:
-            run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
-            while cluster.wait_until_healthy()[0]["conversion_percent"] is not None:
-                time.sleep(0.2)
+        convert_offline(cluster)
         with open(cluster.get_path(0, "filler"), "wb", buffering=0) as filler:
             for size in (MIB // 2, BLOCK_SIZE):
                 with contextlib.suppress(OSError):
@@ -54,4 +48,4 @@ def run_test(converts_volume: bool) -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(lambda: run_test(converts_volume="--control" not in sys.argv))
+    exit_with_verdict(run_test)

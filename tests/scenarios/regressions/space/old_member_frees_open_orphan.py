@@ -1,14 +1,13 @@
-"""Beside a member of 1.2.1, an open, unlinked file survives a slow restart of its daemon."""
-
-import os
+"""Beside a member of 1.3.1, an open, unlinked file survives a slow restart of its daemon."""
 
 from fault_cluster import BINARY, ControlledCluster, exit_with_verdict
 from open_orphan import check_file_after_restart
 from regressions.space.slow_restart_frees_open_orphan import delay_restart
+from releases import PREVIOUS_BINARY
 
 
 def main() -> int:
-    with ControlledCluster(2, arguments=("--binary", os.environ["ROLLFS_1_2_1_BINARY"])) as cluster:
+    with ControlledCluster(2, arguments=("--binary", PREVIOUS_BINARY)) as cluster:
         cluster.control_node(1, "stop")
         cluster.control_node(1, "start", "--binary", BINARY)
         process_id = cluster.wait_until_healthy()[1]["pid"]

@@ -8,6 +8,7 @@ import os
 import sys
 
 from fault_cluster import BINARY, KIB, MIB, Cluster, exit_with_verdict, write_file
+from releases import convert_offline
 
 BLOCK_SIZE, FILE_COUNT, ROOT_CAPACITY = 4 * KIB, 700, 18
 
@@ -28,8 +29,7 @@ def main() -> int:
             create_file_with_full_root(path)
         write_file(cluster.get_path(0, "plain"), b"a" * MIB)
         sizes[cluster.get_path(0, "plain")] = MIB // 2
-        cluster.control_node(0, "stop")
-        cluster.control_node(0, "start", "--binary", BINARY)
+        convert_offline(cluster)
         with open(cluster.get_path(0, "filler"), "wb", buffering=0) as filler:
             for size in (MIB // 2, BLOCK_SIZE):
                 with contextlib.suppress(OSError):

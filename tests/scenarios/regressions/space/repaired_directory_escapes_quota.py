@@ -11,6 +11,7 @@ import time
 
 from disk_image import Layout, access_image, flip_bit, get_disk_url
 from fault_cluster import MIB, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import FORMAT_1_ARGUMENTS, convert_offline
 
 FILE_COUNT, USER_ID = 20, 2000
 ENVELOPE_SIZE = 32
@@ -27,12 +28,12 @@ def damage_index(cluster: Cluster) -> None:
 
 
 def convert_volume(cluster: Cluster) -> None:
-    run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", "2")
+    convert_offline(cluster)
     time.sleep(2)  # The node learns of the end of the conversion within 1 s.
 
 
 def main() -> int:
-    with Cluster(1, "256M", ["--format", "1", "--disk-latency", "0s"]) as cluster:
+    with Cluster(1, "256M", [*FORMAT_1_ARGUMENTS, "--disk-latency", "0s"]) as cluster:
         directory = cluster.get_path(0, "shots")
         os.mkdir(directory)
         for index in range(FILE_COUNT):

@@ -7,6 +7,7 @@ import os
 import sys
 
 from fault_cluster import BINARY, KIB, Cluster, exit_with_verdict, read_file
+from releases import convert_offline
 
 BLOCK_SIZE, EXTENT_COUNTS = 4 * KIB, range(14, 24)
 
@@ -18,8 +19,7 @@ def main() -> int:
             with open(cluster.get_path(0, str(extent_count)), "wb") as file:
                 for index in range(extent_count):
                     os.posix_fallocate(file.fileno(), index * 8 * BLOCK_SIZE, 4 * BLOCK_SIZE)
-        cluster.control_node(0, "stop")
-        cluster.control_node(0, "start", "--binary", BINARY)
+        convert_offline(cluster)
         errors = {}
         for extent_count in EXTENT_COUNTS:
             path = cluster.get_path(0, str(extent_count))

@@ -1,6 +1,6 @@
 """`scrub start --add-checksums` changes no data, so a running program is not affected.
 
-Under release 1.2.1, a program is stored as a parallel download does it: fallocate, then its blocks
+Under release 1.3.1, a program is stored as a parallel download does it: fallocate, then its blocks
 out of order. It runs on node 1 through the documented upgrade steps. It then reads its own pages,
 and a second instance starts. --control omits --add-checksums.
 """
@@ -10,7 +10,8 @@ import subprocess
 import sys
 import tempfile
 
-from fault_cluster import BINARY, KIB, Cluster, exit_with_verdict, read_file, run_rollfs
+from fault_cluster import KIB, Cluster, exit_with_verdict, read_file, run_rollfs
+from releases import FORMAT_1_ARGUMENTS, convert_live
 
 BLOCK_SIZE = 4 * KIB
 PROGRAM_SOURCE = r"""
@@ -45,14 +46,12 @@ def store_out_of_order(path: str, content: bytes) -> None:
 
 def main() -> int:
     content = compile_program()
-    with Cluster(2, arguments=["--binary", os.environ["ROLLFS_1_2_1_BINARY"]]) as cluster:
+    with Cluster(2, arguments=FORMAT_1_ARGUMENTS) as cluster:
         store_out_of_order(cluster.get_path(0, "program"), content)
         path = cluster.get_path(1, "program")
         job = subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         job.stdout.readline()
-        for node in range(2):
-            run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", BINARY)
-        run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", "2")
+        convert_live(cluster)
         options = [] if "--control" in sys.argv else ["--add-checksums"]
         run_rollfs("scrub", "start", cluster.get_path(0), "--wait", *options)
         try:

@@ -1,6 +1,6 @@
 """The orphaned descendants of a process that has lost a file lock cannot change the volume.
 
-A job on node 1 loses its lock in an eviction under release 1.2.1. The node is upgraded live, and
+A job on node 1 loses its lock in an eviction under release 1.3.1. The node is upgraded live, and
 its new daemon crashes at once. While no daemon runs, a child of the job starts a detached writer.
 --control waits 3 s between the upgrade and the crash.
 """
@@ -14,6 +14,7 @@ import time
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 from node_log import wait_for_log_line
+from releases import PREVIOUS_BINARY
 
 HOLDER_SOURCE = """
 import fcntl, os, subprocess, sys
@@ -44,7 +45,7 @@ def run_step(job: subprocess.Popen[bytes]) -> None:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--binary", os.environ["ROLLFS_1_2_1_BINARY"]]) as cluster:
+    with Cluster(2, arguments=["--binary", PREVIOUS_BINARY]) as cluster:
         write_file(cluster.get_path(0, "lock"), b"")
         child = [sys.executable, "-c", CHILD_SOURCE, cluster.get_path(1, "result")]
         command = [sys.executable, "-c", HOLDER_SOURCE, cluster.get_path(1, "lock"), *child]

@@ -1,4 +1,4 @@
-"""The mounts and fsck of releases 1.2.1 and 1.2.0 accept an orphan whose reclaim was deferred.
+"""The mount and fsck of release 1.3.1 accept an orphan whose reclaim was deferred.
 
 The holder of an orphan is killed, and so is its adopter during the grace period. The old release
 then checks the volume, mounts it and frees the orphan.
@@ -11,6 +11,7 @@ import subprocess
 import time
 
 from fault_cluster import MIB, ControlledCluster, exit_with_verdict, get_time
+from releases import PREVIOUS_BINARY
 
 
 def wait_for_orphan_count(cluster: ControlledCluster, count: int) -> bool:
@@ -23,7 +24,7 @@ def wait_for_orphan_count(cluster: ControlledCluster, count: int) -> bool:
 
 
 def is_accepted(binary: str) -> bool:
-    with ControlledCluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with ControlledCluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         descriptor = os.open(cluster.get_path(1, "scratch"), os.O_CREAT | os.O_RDWR)
         os.unlink(cluster.get_path(1, "scratch"))
         os.write(descriptor, bytes(MIB))
@@ -48,8 +49,7 @@ def is_accepted(binary: str) -> bool:
 
 
 def run_test() -> int:
-    binaries = [os.environ[f"ROLLFS_{release}_BINARY"] for release in ("1_2_1", "1_2_0")]
-    return int(not all(map(is_accepted, binaries)))
+    return int(not is_accepted(PREVIOUS_BINARY))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""A running program keeps ETXTBSY after the exit of a job that has seen a return to 1.2.1.
+"""A running program keeps ETXTBSY after the exit of a job that has seen a return to 1.3.1.
 --control ends that job before the new one starts.
 """
 
@@ -10,6 +10,7 @@ import sys
 import time
 
 from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -21,8 +22,8 @@ def end_job(job: subprocess.Popen[bytes]) -> None:
 
 
 def main() -> int:
-    release = os.environ["ROLLFS_1_2_1_BINARY"]
-    with ControlledCluster(2, arguments=["--format", "1"]) as cluster:
+    release = PREVIOUS_BINARY
+    with ControlledCluster(2) as cluster:
         program = shutil.copy("/bin/sleep", cluster.get_path(1, "sleep"))
         old_job = subprocess.Popen([program, "300"])
         run_rollfs("upgrade", "rollback", cluster.get_path(0))

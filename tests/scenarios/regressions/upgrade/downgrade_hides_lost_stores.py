@@ -1,4 +1,4 @@
-"""close() reports lost stores after a live return to 1.2.1 and back, unless that is refused.
+"""close() reports lost stores after a live return to 1.3.1 and back, unless that is refused.
 
 Another descriptor has already reported the loss. --control upgrades to the same release instead.
 """
@@ -10,12 +10,13 @@ import os
 import sys
 
 from fault_cluster import BINARY, ControlledCluster, exit_with_verdict, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 
 
 def main() -> int:
-    with ControlledCluster(2, arguments=["--format", "1"]) as cluster:
+    with ControlledCluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         path = cluster.get_path(1, "frame")
         write_file(path, bytes(mmap.PAGESIZE))
@@ -27,7 +28,7 @@ def main() -> int:
             with contextlib.suppress(OSError), open(path, "rb") as file:
                 assert file.read(1) == b"\0", "the crash did not lose the store"
                 os.fsync(file.fileno())
-            for binary in (BINARY if IS_CONTROL else os.environ["ROLLFS_1_2_1_BINARY"], BINARY):
+            for binary in (BINARY if IS_CONTROL else PREVIOUS_BINARY, BINARY):
                 run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", binary, check=False)
         error_code = None
         try:

@@ -1,4 +1,4 @@
-"""A live return to 1.2.1 does not let a process that lost its flock write.
+"""A live return to 1.3.1 does not let a process that lost its flock write.
 
 A refusal of that return is accepted. --control replaces the daemon with ROLLFS_BINARY instead.
 """
@@ -19,6 +19,7 @@ from fault_cluster import (
     run_rollfs,
     write_file,
 )
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -32,7 +33,7 @@ def write_under_lock(directory: str, barrier: Barrier) -> None:
 
 
 def run_test() -> int:
-    with Cluster(3, arguments=["--format", "1"]) as cluster:
+    with Cluster(3) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         barrier = multiprocessing.Barrier(2)
         job = multiprocessing.Process(
@@ -43,7 +44,7 @@ def run_test() -> int:
         run_rollfs("node", "evict", cluster.get_path(0), "node-1")
         time.sleep(5)
         cluster.wait_until_healthy()
-        binary = BINARY if IS_CONTROL else os.environ["ROLLFS_1_2_1_BINARY"]
+        binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
         upgrade = run_rollfs(
             "upgrade", "node", cluster.get_path(1), "--binary", binary, check=False
         )

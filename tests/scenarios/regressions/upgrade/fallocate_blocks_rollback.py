@@ -8,14 +8,15 @@ import subprocess
 import sys
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 USER_ID, SIZE = 61001, 4096
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
-        assert cluster.wait_until_healthy()[0]["protocol_version"] == "1.3"
+    with Cluster(2) as cluster:
+        assert cluster.wait_until_healthy()[0]["protocol_version"] == "1.4"
         os.chmod(cluster.get_path(0), 0o1777)
         path = cluster.get_path(1, "file")
         command = (
@@ -31,9 +32,9 @@ def run_test() -> int:
             print(f"rollback: expected success, actual {result.stderr.strip()!r}")
             return 1
         cluster.control_node(1, "stop")
-        cluster.control_node(1, "start", "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
+        cluster.control_node(1, "start", "--binary", PREVIOUS_BINARY)
         actual = (read_file(path) == bytes(SIZE), os.stat(path).st_blocks * 512)
-    print(f"zeros and allocated size on release 1.2.1: expected (True, {SIZE}), {actual=}")
+    print(f"zeros and allocated size on release 1.3.1: expected (True, {SIZE}), {actual=}")
     return int(actual != (True, SIZE))
 
 

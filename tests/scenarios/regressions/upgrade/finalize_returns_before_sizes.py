@@ -1,6 +1,6 @@
 """`upgrade finalize` returns only when the open files have their sizes.
 
-Under protocol 1.2, node 0 has many files open, and node 1 appends and fsyncs a record to each.
+Under protocol 1.3, node 0 has many files open, and node 1 appends and fsyncs a record to each.
 After the finalize has returned, node 1 appends another record to one of them. A write with
 RWF_APPEND on node 0 must then follow both records.
 --control waits 10 s after the finalize.
@@ -19,7 +19,7 @@ FILE_COUNT = 10000
 
 def run_test() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with Cluster(2, "4G", ["--format", "1"]) as cluster, ThreadPoolExecutor(16) as executor:
+    with Cluster(2, "4G") as cluster, ThreadPoolExecutor(16) as executor:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         # A child that inherited the descriptors would close them, and delay the command.
         start_reader, start_writer = os.pipe()

@@ -1,14 +1,14 @@
-"""SQLite in WAL mode keeps its committed rows while one of two nodes runs release 1.2.1.
+"""SQLite in WAL mode keeps its committed rows while one of two nodes runs release 1.3.1.
 
 The writers take turns, and there is no fault. --control runs ROLLFS_BINARY on both nodes, also
-under protocol 1.2.
+under protocol 1.3.
 """
 
-import os
 import subprocess
 import sys
 
 from fault_cluster import Cluster, exit_with_verdict, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 ROW_COUNT = 200
@@ -38,11 +38,11 @@ def execute_statement(client: subprocess.Popen, statement: str) -> str:
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         if not IS_CONTROL:
             cluster.control_node(1, "stop")
-            cluster.control_node(1, "start", "--binary", os.environ["ROLLFS_1_2_1_BINARY"])
+            cluster.control_node(1, "start", "--binary", PREVIOUS_BINARY)
         clients = [start_client(cluster.get_path(node, "jobs.db")) for node in range(2)]
         assert "wal" in execute_statement(clients[0], "PRAGMA journal_mode=WAL"), (
             "WAL mode was refused"

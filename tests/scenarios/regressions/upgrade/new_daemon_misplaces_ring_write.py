@@ -1,6 +1,6 @@
 """Each io_uring write goes to its offset or to the end, across upgrades and crashes of its daemon.
 
-Node 0 starts on release 1.3.0, and is then upgraded, crashes, is upgraded and crashes. Its jobs
+Node 0 starts on release 1.3.1, and is then upgraded, crashes, is upgraded and crashes. Its jobs
 overwrite, overwrite with RWF_NOAPPEND, and append beside another node, all by io_uring.
 Only the first upgrade may refuse a call, once and with EINTR, and not a plain overwrite.
 """
@@ -16,6 +16,7 @@ from multiprocessing.synchronize import Event
 
 from fault_cluster import BINARY, KIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 from io_uring import IORING_OP_WRITE, Ring
+from releases import PREVIOUS_BINARY
 
 RECORD_SIZE, FILE_SIZE, OFFSET = 16, 64 * KIB, 8 * KIB
 RWF_NOAPPEND = 0x20
@@ -58,7 +59,7 @@ def has_right_content(content: bytes, name: str, node: int, count: int) -> bool:
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--binary", os.environ["ROLLFS_1_3_0_BINARY"]]) as cluster:
+    with Cluster(2, arguments=["--binary", PREVIOUS_BINARY]) as cluster:
         for name in JOBS:
             write_file(cluster.get_path(0, name), bytes(0 if name == "log" else FILE_SIZE))
         phase, stop = multiprocessing.Value("i", 0), multiprocessing.Event()

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, an RWF_APPEND write follows the fsynced append of another node.
+"""Under protocol 1.3, an RWF_APPEND write follows the fsynced append of another node.
 
-Two nodes append in turn, without concurrency or faults. --control stays at protocol 1.3.
+Two nodes append in turn, without concurrency or faults. --control stays at protocol 1.4.
 """
 
 import os
@@ -16,7 +16,7 @@ from fault_cluster import (
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(cluster.get_path(0, "log"), b"")

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, a write to a range that posix_fallocate has reserved gives no ENOSPC.
+"""Under protocol 1.3, a write to a range that posix_fallocate has reserved gives no ENOSPC.
 
---control stays at protocol 1.3.
+--control stays at protocol 1.4.
 """
 
 import errno
@@ -31,7 +31,7 @@ def write_until_full(file: BinaryIO, max_size: int) -> int:
 
 
 def run_test() -> int:
-    with Cluster(2, "96M", arguments=["--format", "1"]) as cluster:
+    with Cluster(2, "96M") as cluster:
         if not IS_CONTROL:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         with (

@@ -1,7 +1,7 @@
-"""Under protocol 1.2, no call that follows a growing file finds a wrong end or wrong data.
+"""Under protocol 1.3, no call that follows a growing file finds a wrong end or wrong data.
 
-Node 0 runs release 1.2.1 and appends. Node 1 only reads. Node 2 reads through O_RDWR. Node 3 also
-appends. Those three are upgraded live during the load. --control stays at protocol 1.3.
+Node 0 runs release 1.3.1 and appends. Node 1 only reads. Node 2 reads through O_RDWR. Node 3 also
+appends. Those three are upgraded live during the load. --control stays at protocol 1.4.
 """
 
 import collections
@@ -12,6 +12,7 @@ import sys
 import time
 
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, get_time, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 RECORD, DURATION_S = b"x" * 100, 12
 CHECKS = ("sendfile", "copy_file_range", "load", "lseek", "fstat")
@@ -66,10 +67,10 @@ def repeat_operation(path: str, operation: str, flags: int) -> collections.Count
 
 
 def main() -> int:
-    with Cluster(4, arguments=["--format", "1"]) as cluster:
+    with Cluster(4) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
-            release = os.environ["ROLLFS_1_2_1_BINARY"]
+            release = PREVIOUS_BINARY
             run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", release)
         write_file(cluster.get_path(0, "log"), RECORD)
         jobs = [(node, "append", os.O_WRONLY | os.O_APPEND) for node in (0, 3)]

@@ -1,6 +1,6 @@
-"""Under protocol 1.2, sendfile() includes the fsynced append of another node.
+"""Under protocol 1.3, sendfile() includes the fsynced append of another node.
 
-There is no fault. --control stays at protocol 1.3.
+There is no fault. --control stays at protocol 1.4.
 """
 
 import os
@@ -16,7 +16,7 @@ from fault_cluster import (
 
 
 def main() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster:
+    with Cluster(2) as cluster:
         if "--control" not in sys.argv:
             run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(cluster.get_path(0, "log"), bytes(1000))

@@ -1,4 +1,4 @@
-"""The live upgrade from release 1.3.0 appends no io_uring write with RWF_NOAPPEND to a shared file.
+"""The live upgrade from release 1.3.1 appends no io_uring write with RWF_NOAPPEND to a shared file.
 
 Node 0 overwrites one block in a loop while it is upgraded, and node 1 only keeps a descriptor.
 --control starts the cluster on the binary under test.
@@ -11,13 +11,14 @@ import sys
 
 from fault_cluster import BINARY, KIB, Cluster, exit_with_verdict, write_file
 from io_uring import IORING_OP_WRITE, Ring
+from releases import PREVIOUS_BINARY
 
 BLOCK_SIZE, FILE_SIZE = 4 * KIB, 64 * KIB
 RWF_NOAPPEND = 0x20
 
 
 def main() -> int:
-    binary = BINARY if "--control" in sys.argv else os.environ["ROLLFS_1_3_0_BINARY"]
+    binary = BINARY if "--control" in sys.argv else PREVIOUS_BINARY
     with Cluster(2, arguments=["--binary", binary]) as cluster:
         write_file(cluster.get_path(0, "file"), bytes(FILE_SIZE))
         command = [BINARY, "upgrade", "node", cluster.get_path(0), "--binary", BINARY]

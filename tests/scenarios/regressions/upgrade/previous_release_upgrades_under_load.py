@@ -1,6 +1,6 @@
-"""Release 1.3.0 upgrades live to this binary under load, runs beside it, and goes back.
+"""Release 1.3.1 upgrades live to this binary under load, runs beside it, and goes back.
 
-The nodes start on ROLLFS_1_3_0_BINARY. The farm workload and one job per node run throughout. A job
+The nodes start on ROLLFS_1_3_1_BINARY. The farm workload and one job per node run throughout. A job
 appends to a shared log, counts under a file lock, and verifies an unlinked file and a mapping. No
 call may fail, and no node may be evicted. Then a node of each release replays the log of the other.
 """
@@ -18,9 +18,9 @@ from multiprocessing.sharedctypes import Synchronized
 from multiprocessing.synchronize import Event
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 NODE_COUNT, MIXED_DURATION, PROGRESS_TIMEOUT = 3, 1, 60
-OLD_BINARY = os.path.abspath(os.environ["ROLLFS_1_3_0_BINARY"])
 
 
 def make_record(node: int, index: int) -> bytes:
@@ -86,7 +86,7 @@ def check_replay(cluster: Cluster, victim: int, replayer: int, binary: str) -> b
 
 
 def main() -> int:
-    with Cluster(NODE_COUNT, "64G", ["--binary", OLD_BINARY]) as cluster:
+    with Cluster(NODE_COUNT, "64G", ["--binary", PREVIOUS_BINARY]) as cluster:
         os.mkdir(cluster.get_path(0, "farm"))
         write_file(cluster.get_path(0, "log"), b"")
         write_file(cluster.get_path(0, "counter"), b"%09d" % 0)
@@ -108,7 +108,7 @@ def main() -> int:
             stack.callback(stop.set)
             for job in jobs:
                 job.start()
-            for binary in (BINARY, OLD_BINARY):
+            for binary in (BINARY, PREVIOUS_BINARY):
                 for node in range(NODE_COUNT):
                     change_binary(cluster, node, binary, counts)
             change_binary(cluster, 0, BINARY, counts)
@@ -125,10 +125,10 @@ def main() -> int:
             "files": all(check_files(cluster, node, totals) for node in range(NODE_COUNT)),
             "quotas": run_rollfs("quota", "check", cluster.get_path(0), check=False).returncode
             == 0,
-            "replay by 1.3.0": check_replay(cluster, 0, 1, BINARY),
+            "replay by 1.3.1": check_replay(cluster, 0, 1, BINARY),
         }
         run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", BINARY)
-        checks["replay of 1.3.0"] = check_replay(cluster, 2, 0, OLD_BINARY)
+        checks["replay of 1.3.1"] = check_replay(cluster, 2, 0, PREVIOUS_BINARY)
     checks["fsck"] = json.loads(cluster.fsck_result.stdout)["problem_count"] == 0
     failures = [name for name, is_right in checks.items() if not is_right]
     print(f"failed checks after {totals} rounds: expected=[] actual={failures}")

@@ -1,4 +1,4 @@
-"""A node of release 1.2.1 that mounts during a freeze changes nothing before the thaw.
+"""A node of release 1.3.1 that mounts during a freeze changes nothing before the thaw.
 
 --control mounts ROLLFS_BINARY instead.
 """
@@ -9,13 +9,14 @@ import subprocess
 import sys
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 
 
 def run_scenario() -> int:
-    binary = BINARY if IS_CONTROL else os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"])
-    with Cluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
+    with Cluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         cluster.control_node(1, "stop")
         run_rollfs("freeze", cluster.get_path(0), "--timeout", "300s")
         job = subprocess.Popen(

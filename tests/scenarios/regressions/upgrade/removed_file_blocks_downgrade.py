@@ -11,6 +11,7 @@ import sys
 import time
 
 from fault_cluster import ControlledCluster, exit_with_verdict, read_file, run_rollfs
+from releases import PREVIOUS_BINARY
 
 WRITER = """
 import mmap, os, sys
@@ -28,7 +29,7 @@ sys.stdin.read()
 
 
 def main() -> int:
-    with ControlledCluster(3, arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with ControlledCluster(3, arguments=["-o", "max_protocol=1.3"]) as cluster:
         root, path = cluster.get_path(1), cluster.get_path(1, "frame")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with subprocess.Popen([sys.executable, "-c", WRITER, path], **pipes) as job:
@@ -49,7 +50,7 @@ def main() -> int:
         os.unlink(path)
         subprocess.run(["sync", root], check=False)
         time.sleep(5)
-        binary = os.environ["ROLLFS_1_2_1_BINARY"]
+        binary = PREVIOUS_BINARY
         result = run_rollfs("upgrade", "node", root, "--binary", binary, check=False)
         print(f"files={os.listdir(root)}: {result.stdout}{result.stderr}", end="")
     return int(result.returncode != 0)

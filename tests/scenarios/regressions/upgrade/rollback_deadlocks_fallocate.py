@@ -31,7 +31,7 @@ def extend_file(cluster: Cluster, name: str, stop_event: threading.Event) -> flo
 
 def main() -> int:
     with (
-        Cluster(2, size="4G", arguments=["--format", "1"]) as cluster,
+        Cluster(2, size="4G") as cluster,
         ThreadPoolExecutor(JOB_COUNT) as executor,
     ):
         stop_event = threading.Event()

@@ -42,7 +42,7 @@ def change_sizes(cluster: Cluster, job: int, stop_event: Event) -> None:
 
 
 def main() -> int:
-    with Cluster(NODE_COUNT, arguments=["--format", "1"]) as cluster:
+    with Cluster(NODE_COUNT) as cluster:
         stop_event, abandoned_count = multiprocessing.Event(), 0
         jobs = [
             multiprocessing.Process(target=change_sizes, args=(cluster, job, stop_event))

@@ -28,7 +28,7 @@ def get_directory_times(cluster: Cluster) -> list[int]:
 
 
 def run_test() -> int:
-    with Cluster(2, arguments=["--format", "1"]) as cluster, ThreadPoolExecutor() as executor:
+    with Cluster(2) as cluster, ThreadPoolExecutor() as executor:
         os.mkdir(cluster.get_path(0, "scratch"))
         list(
             executor.map(

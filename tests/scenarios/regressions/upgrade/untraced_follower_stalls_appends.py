@@ -1,4 +1,4 @@
-"""Under protocol 1.2, untraced users of a log do not delay remote appends by 1 s each.
+"""Under protocol 1.3, untraced users of a log do not delay remote appends by 1 s each.
 
 --control lets the daemon trace them.
 """
@@ -33,7 +33,7 @@ def measure_stalls(path: str, deadline: float) -> float:
 
 
 def main() -> int:
-    with Cluster(1, arguments=["--format", "1"]) as cluster:
+    with Cluster(1) as cluster:
         run_rollfs("upgrade", "rollback", cluster.get_path(0))
         write_file(cluster.get_path(0, "log"), b"x")
         with mount_node(cluster, "--control" in sys.argv) as root, ThreadPoolExecutor() as pool:

@@ -1,7 +1,7 @@
 """`upgrade cluster` changes every member to the installed file, or refuses it without a change.
 
-The cluster runs 1.3.0 at protocol 1.2, and the package of 1.2.1 is installed again.
---control installs another copy of 1.3.0.
+The cluster runs this release at protocol 1.3, and the package of 1.3.1 is installed again.
+--control installs another copy of this release.
 """
 
 import os
@@ -11,6 +11,7 @@ import sys
 import tempfile
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs
+from releases import PREVIOUS_BINARY
 
 TIMEOUT = 45
 
@@ -22,15 +23,13 @@ def install_binary(source: str, path: str) -> None:
 def main() -> int:
     with (
         tempfile.TemporaryDirectory(dir="/tmp") as directory,
-        Cluster(2, arguments=["-o", "max_protocol=1.2"]) as cluster,
+        Cluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster,
     ):
         path = f"{directory}/rollfs"
         install_binary(BINARY, path)
         for node in range(2):
             run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", path)
-        install_binary(
-            BINARY if "--control" in sys.argv else os.environ["ROLLFS_1_2_1_BINARY"], path
-        )
+        install_binary(BINARY if "--control" in sys.argv else PREVIOUS_BINARY, path)
         try:
             outcome: object = run_rollfs(
                 "upgrade", "cluster", cluster.get_path(0), check=False, timeout=TIMEOUT

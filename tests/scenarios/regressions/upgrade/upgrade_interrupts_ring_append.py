@@ -1,7 +1,7 @@
-"""An io_uring write to an O_APPEND descriptor succeeds during a live upgrade from release 1.3.0.
+"""An io_uring write to an O_APPEND descriptor succeeds during a live upgrade from release 1.3.1.
 
 Jobs on both nodes append to each file, those on node 0 with io_uring. Node 0 alternates between
-release 1.3.0 and the binary under test. --control uses only the binary under test.
+release 1.3.1 and the binary under test. --control uses only the binary under test.
 """
 
 import collections
@@ -14,9 +14,10 @@ from multiprocessing.synchronize import Event
 
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
 from io_uring import IORING_OP_WRITE, Ring
+from releases import PREVIOUS_BINARY
 
 RECORD_SIZE, FILE_COUNT, UPGRADE_COUNT = 64, 3, 30
-PREVIOUS_BINARY = BINARY if "--control" in sys.argv else os.environ["ROLLFS_1_3_0_BINARY"]
+OLD_BINARY = BINARY if "--control" in sys.argv else PREVIOUS_BINARY
 
 
 def append_records(path: str, uses_ring: bool, stop: Event, results: multiprocessing.Queue) -> None:
@@ -46,7 +47,7 @@ def main() -> int:
         for job in jobs:
             job.start()
         try:
-            for binary in (PREVIOUS_BINARY, BINARY) * UPGRADE_COUNT:
+            for binary in (OLD_BINARY, BINARY) * UPGRADE_COUNT:
                 time.sleep(0.3)
                 run_rollfs("upgrade", "node", cluster.get_path(0), "--binary", binary)
         finally:

@@ -1,4 +1,4 @@
-"""A mount of release 1.2.1 under a soft `ulimit -f` survives a crash after its live upgrade.
+"""A mount of release 1.3.1 under a soft `ulimit -f` survives a crash after its live upgrade.
 
 That release raises the limit when it starts, so the scenario lowers it again. --control does not.
 """
@@ -12,6 +12,7 @@ import sys
 
 from disk_image import get_disk_url
 from fault_cluster import BINARY, Cluster, exit_with_verdict, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 LIMITS = (4 << 30, resource.RLIM_INFINITY)
 
@@ -21,11 +22,11 @@ def get_daemon_id(mountpoint: str) -> int:
 
 
 def main() -> int:
-    with Cluster(1, "512M", arguments=["-o", "max_protocol=1.2"]) as cluster:
+    with Cluster(1, "512M", arguments=["-o", "max_protocol=1.3"]) as cluster:
         write_file(cluster.get_path(0, "file"), b"data")
         mountpoint = cluster.get_path(1)
         os.mkdir(mountpoint)
-        command = [os.environ["ROLLFS_1_2_1_BINARY"], "mount", get_disk_url(cluster), mountpoint]
+        command = [PREVIOUS_BINARY, "mount", get_disk_url(cluster), mountpoint]
         mount = subprocess.Popen([*command, "--foreground"], stdout=subprocess.PIPE)
         try:
             assert mount.stdout and b"mounted" in mount.stdout.readline()

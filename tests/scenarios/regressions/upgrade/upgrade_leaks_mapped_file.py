@@ -10,6 +10,7 @@ import sys
 import time
 
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, get_time, run_rollfs
+from releases import PREVIOUS_BINARY
 
 IS_CONTROL = "--control" in sys.argv
 FILE_SIZE_MIB = 32
@@ -22,10 +23,7 @@ def get_used_mib(path: str) -> int:
 
 
 def run_test(first_binary: str, later_binaries: list[str]) -> int:
-    with Cluster(2, arguments=["--binary", first_binary, "-o", "max_protocol=1.2"]) as cluster:
-        if first_binary != BINARY:  # This binary takes over no mount beside a member of 1.2.0.
-            release = os.environ["ROLLFS_1_2_1_BINARY"]
-            run_rollfs("upgrade", "node", cluster.get_path(1), "--binary", release)
+    with Cluster(2, arguments=["--binary", first_binary, "-o", "max_protocol=1.3"]) as cluster:
         with open(cluster.get_path(0, "scratch"), "w+b", buffering=0) as scratch:
             os.unlink(scratch.name)
             for _ in range(FILE_SIZE_MIB):
@@ -50,6 +48,4 @@ def run_test(first_binary: str, later_binaries: list[str]) -> int:
 
 
 if __name__ == "__main__":
-    exit_with_verdict(
-        lambda: run_test(BINARY, [BINARY]) or run_test(os.environ["ROLLFS_1_2_1_BINARY"], [BINARY])
-    )
+    exit_with_verdict(lambda: run_test(BINARY, [BINARY]) or run_test(PREVIOUS_BINARY, [BINARY]))

@@ -1,19 +1,19 @@
-"""After a completed rollback, lock masters must send no message type of protocol 1.3.
+"""After a completed rollback, lock masters must send no message type of protocol 1.4.
 
-A node unmounts under protocol 1.3. The cluster is rolled back to 1.2, and that node mounts with
-release 1.2.1, which logs each message that it cannot decode.
+A node unmounts under protocol 1.4. The cluster is rolled back to 1.3, and that node mounts with
+release 1.3.1, which logs each message that it cannot decode.
 --control unmounts the node after the rollback instead.
 """
 
-import os
 import sys
 
 from fault_cluster import Cluster, exit_with_verdict, read_file, run_rollfs, write_file
+from releases import PREVIOUS_BINARY
 
 
 def run_test() -> int:
-    release_binary = os.path.abspath(os.environ["ROLLFS_1_2_1_BINARY"])
-    with Cluster(3, arguments=["--format", "1"]) as cluster:
+    release_binary = PREVIOUS_BINARY
+    with Cluster(3) as cluster:
         node = [status["node_id"] for status in cluster.wait_until_healthy()].index(0)
         steps = [
             lambda: cluster.control_node(node, "stop"),

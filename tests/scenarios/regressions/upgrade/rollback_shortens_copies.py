@@ -1,7 +1,4 @@
-"""Neither a refused nor a completed rollback suspends the exchange of sizes.
-
-The volume has disk format 2, so each node refuses the rollback. On format 1, rollbacks succeed and
-alternate with `upgrade finalize`.
+"""Rollbacks, which alternate with `upgrade finalize`, do not suspend the exchange of sizes.
 For each of 8 logs, a thread appends and fsyncs a record on node 1, and then copies it with sendfile
 through a descriptor on node 2. Meanwhile the operator runs `upgrade rollback` 10 times.
 --control runs `upgrade status` instead.
@@ -37,10 +34,9 @@ def count_short_copies(cluster: Cluster, name: str, stop_event: Event) -> int:
     return short_count
 
 
-def run_test(disk_format: int) -> int:
+def run_test() -> int:
     is_control = "--control" in sys.argv
-    arguments = ["--format", disk_format]
-    with Cluster(3, arguments=arguments) as cluster, ThreadPoolExecutor(LOG_COUNT) as executor:
+    with Cluster(3) as cluster, ThreadPoolExecutor(LOG_COUNT) as executor:
         stop_event = threading.Event()
         futures = [
             executor.submit(count_short_copies, cluster, f"log-{index}", stop_event)
@@ -49,22 +45,15 @@ def run_test(disk_format: int) -> int:
         try:
             for _ in range(10):
                 time.sleep(0.3)
-                result = run_rollfs(
-                    "upgrade",
-                    "status" if is_control else "rollback",
-                    cluster.get_path(1),
-                    check=False,
-                )
-                is_refused = disk_format == 2 and not is_control
-                assert bool(result.returncode) == is_refused, f"unexpected {result=}"
+                run_rollfs("upgrade", "status" if is_control else "rollback", cluster.get_path(1))
                 run_rollfs("upgrade", "finalize", cluster.get_path(1))
         finally:
             stop_event.set()
         short_count = sum(future.result(timeout=60) for future in futures)
-        assert cluster.get_status(0)["protocol_version"] == "1.3"
+        assert cluster.get_status(0)["protocol_version"] == "1.4"
     print(f"sendfile calls that missed an fsynced record: expected 0, actual {short_count}")
     return int(short_count > 0)
 
 
 if __name__ == "__main__":
-    exit_with_verdict(lambda: run_test(2) or run_test(1))
+    exit_with_verdict(run_test)
