@@ -15,7 +15,7 @@ Task<Result<std::vector<DiskRange>>> list_reused_log_targets(LogLocation log,
                                                              const Quarantine& quarantine) {
   const Superblock& superblock = log.superblock;
   const DiskRange log_range{superblock.get_log_offset(log.slot), superblock.log_size};
-  if (!superblock.has_format_2 || find_overlaps(quarantine.withheld_ranges, log_range).empty()) {
+  if (find_overlaps(quarantine.withheld_ranges, log_range).empty()) {
     co_return {};
   }
   const LogHeader header = CO_TRY(co_await read_closed_log_header(log));

@@ -223,10 +223,8 @@ Task<> DamageMonitor::update_path(DamageEntry& entry) {
 }
 
 Task<Result<>> DamageMonitor::load_entries() {
-  if (volume_.has_format_2()) {
-    const Bytes content = CO_TRY(co_await system_files_.read_file(SystemFile::kDamageList));
-    entries_ = CO_TRY(decode_damage_list(content));
-  }
+  const Bytes content = CO_TRY(co_await system_files_.read_file(SystemFile::kDamageList));
+  entries_ = CO_TRY(decode_damage_list(content));
   co_return {};
 }
 
@@ -301,10 +299,6 @@ Task<Result<bool>> DamageMonitor::is_still_damaged(DamageEntry& entry, bool skip
 }
 
 Task<Result<>> DamageMonitor::update_entries(std::function<void(DamageList&)> modify_entries) {
-  if (!volume_.has_format_2()) {
-    modify_entries(entries_);
-    co_return {};
-  }
   ++running_update_count_;
   const ScopeExit end_update([this] { --running_update_count_; });
   co_return co_await system_files_.update_file(SystemFile::kDamageList,

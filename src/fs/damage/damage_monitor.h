@@ -7,7 +7,6 @@
 
 namespace rollfs {
 
-// In disk format 1, the list has only the findings of this incarnation.
 class DamageMonitor {
  public:
   // Receives the reports of Volume::report_damage().

@@ -23,10 +23,6 @@ bool is_same_run(const ScrubState& stored, const ScrubState& own) {
 }  // namespace
 
 Task<Result<>> Scrubber::start_scrub(ScrubOptions options) {
-  if (!volume_.has_format_2()) {
-    co_return make_error(EOPNOTSUPP,
-                         "a scrub needs disk format 2; run `rollfs upgrade finalize --format 2`");
-  }
   if (options.rate < kMinScrubRate) {
     co_return make_error(EINVAL, "rate is {} bytes per second, expected at least {}", options.rate,
                          format_size(kMinScrubRate));
@@ -106,7 +102,7 @@ Task<> Scrubber::stop() {
 
 void Scrubber::start_worker() {
   has_state_changed_ = true;
-  if (tasks_.get_task_count() == 0 && volume_.has_format_2() && !is_stopped_) {
+  if (tasks_.get_task_count() == 0 && !is_stopped_) {
     tasks_.spawn(run_worker());
   }
 }
@@ -185,7 +181,7 @@ Task<Result<>> Scrubber::run_pass(ScrubPass& pass) {
   CO_TRY(std::move(*result));
   const BackgroundGate::Permit change = co_await volume_.background_gate.acquire_permit();
   if (const Superblock& superblock = volume_.superblock; superblock.has_unverified_data &&
-                                                         !superblock.is_converting &&
+
                                                          pass.get_state().unverified_size == 0) {
     CO_TRY(co_await hooks_.clear_unverified_flag());
   }

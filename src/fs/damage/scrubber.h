@@ -23,7 +23,7 @@ class Scrubber {
         system_files_(system_files),
         monitor_(monitor) {}
 
-  // Fails with EBUSY if a scrub is running, and with EOPNOTSUPP in disk format 1.
+  // Fails with EBUSY if a scrub is running.
   Task<Result<>> start_scrub(ScrubOptions options);
   Task<Result<>> stop_scrub();
   Task<Result<ScrubState>> read_state();

@@ -109,7 +109,7 @@ void Bucket::serialize() {
   if (encoding.size() > get_bucket_inline_capacity(volume_.superblock)) {
     pointer = blocks_.write_metadata_block(
         reservation, volume_.get_device(),
-        {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})}, volume_.has_format_2());
+        {MetadataType::kBucketBlock, 0, std::exchange(encoding, {})}, /*has_checksum=*/true);
     block_ = pointer.block;
     birth_epoch_ = history_.epoch;
   }

@@ -413,7 +413,7 @@ std::shared_ptr<Directory> DirectoryCache::create_index(InodeId id, RecordClaim 
 Task<Result<>> DirectoryCache::load_history(RecordNumber number, RecordHistory& history) {
   if (const std::optional<RecordHistory> cached = buckets_.find_history(number)) {
     history = *cached;
-  } else if (volume_.has_format_2()) {
+  } else {
     const Result<SectorPtr> sector = co_await volume_.load_record(number);
     if (sector) {
       history = get_record_history((*sector)->get_content());

@@ -10,10 +10,8 @@ bool DeferredWrites::may_have_synchronous_descriptor(const Inode& inode) const {
   return volume_.kernel_cache.may_have_synchronous_descriptor(inode.get_id());
 }
 
-// During the conversion, a member can still ignore the intent.
 bool DeferredWrites::selects_deferral(const Inode& inode) {
-  return resolver_ && volume_.allows_deferral && volume_.has_format_2() &&
-         !volume_.superblock.is_converting && !volume_.is_preparing_snapshot &&
+  return resolver_ && volume_.allows_deferral && !volume_.is_preparing_snapshot &&
          resolver_->find_durability(inode.get_fields()) == DurabilityMode::kClose;
 }
 

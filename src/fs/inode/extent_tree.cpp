@@ -332,10 +332,10 @@ size_t ExtentTree::get_checksum_capacity(const Node& leaf) const {
 }
 
 bool ExtentTree::has_checksum_capacity(uint64_t begin, uint64_t end) const {
-  return volume_.has_format_2() && std::ranges::all_of(find(begin, end), [&](const Extent& extent) {
-           const Node& leaf = get_leaf(extent.key);
-           return get_written_size(leaf.content.extents) <= get_checksum_capacity(leaf);
-         });
+  return std::ranges::all_of(find(begin, end), [&](const Extent& extent) {
+    const Node& leaf = get_leaf(extent.key);
+    return get_written_size(leaf.content.extents) <= get_checksum_capacity(leaf);
+  });
 }
 
 void ExtentTree::reserve_checksum_capacity(uint64_t begin, uint64_t end) {
@@ -541,7 +541,7 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
   const size_t size = get_written_size(extents);
   const size_t next_size = get_written_size(next.content.extents);
   if (const size_t capacity = get_checksum_capacity(node);
-      volume_.has_format_2() &&
+
       (awaits_checksums(node.content) || awaits_checksums(next.content)) &&
       std::max(size, next_size) <= capacity &&
       size + next_size > capacity + (joined_count * kEncodedExtentSize)) {
@@ -561,9 +561,8 @@ void ExtentTree::try_merge_with_next(Node& parent, size_t index) {
 
 // serialize() sets the block and its checksum.
 Extent ExtentTree::make_reference(const Node& changed_child) const {
-  return {.key = changed_child.content.extents.front().key,
-          .length = 1,
-          .checksums = std::vector(volume_.has_format_2() ? 1 : 0, kNoChecksum)};
+  return {
+      .key = changed_child.content.extents.front().key, .length = 1, .checksums = {kNoChecksum}};
 }
 
 // Erases the changed child at `index` if it is empty, splits it if it is too large, and updates its
@@ -615,8 +614,8 @@ void ExtentTree::normalize_root() {
   }
   const auto holds_checksum_capacity = [this](const Node& child) {
     const size_t size = get_written_size(child.content.extents);
-    return volume_.has_format_2() && awaits_checksums(child.content) &&
-           size > get_checksum_capacity(root_) && size <= get_checksum_capacity(child);
+    return awaits_checksums(child.content) && size > get_checksum_capacity(root_) &&
+           size <= get_checksum_capacity(child);
   };
   while (root_.children.size() == 1 && root_.children.front() &&
          fits_in_root(root_.children.front()->content) &&

@@ -382,8 +382,7 @@ Task<Result<>> FileData::fill_unwritten_extents(Inode& inode, uint64_t begin, ui
     if (!extent.is_unwritten) {
       continue;
     }
-    const bool can_split =
-        !volume_.has_format_2() || inode.extents.has_leaf_capacity(extent.key, 0);
+    const bool can_split = inode.extents.has_leaf_capacity(extent.key, 0);
     const uint64_t extent_end = can_split ? std::min(extent.get_end(), file_end) : extent.get_end();
     for (uint64_t block = extent.key; block < extent_end; block += kChunkBlockCount) {
       count_probe("fs.unwritten_extent_filled");
@@ -480,7 +479,7 @@ Extents FileData::stage_and_map_blocks(Inode& inode, uint64_t first_block, Buffe
     extents.push_back({block, static_cast<uint32_t>(range.count), range.first});
     extents.back().checksums = space_.get_blocks().stage_blocks(
         range.first, slice_blocks(data, block - first_block, range.count),
-        volume_.has_format_2() && !options.omits_checksums);
+        !options.omits_checksums);
     block += range.count;
     goal = range.first + range.count;
   };

@@ -6,14 +6,8 @@
 
 namespace rollfs {
 
-// A node of release 1.2.1, which format 2 excludes, writes a directory without its range.
 RangeReader::RangeReader(Volume& volume, Callbacks callbacks)
-    : volume_(volume), ranges_(volume.locks.get_ranges()), callbacks_(std::move(callbacks)) {
-  ranges_.set_type_test([&volume](uint8_t type) {
-    return volume.has_format_2() || LockType{type} == LockType::kOpen ||
-           LockType{type} == LockType::kInode;
-  });
-}
+    : volume_(volume), ranges_(volume.locks.get_ranges()), callbacks_(std::move(callbacks)) {}
 
 bool RangeReader::should_lock_range(RecordNumber number) const {
   return !callbacks_.is_cached(number) && !ranges_.is_readable(number) &&

@@ -12,10 +12,8 @@ PageRetention::PageRetention(Volume& volume, InodeCache& inodes, ReferenceTable&
   volume.set_hooks(LockType::kPages, *this);
 }
 
-// Only a converted volume is certain to have no writer that ignores the kPages lock.
 bool PageRetention::can_retain_pages(InodeId id) const {
-  if (!volume_.kernel_cache.has_pages(id) || !volume_.has_format_2() ||
-      volume_.superblock.is_converting) {
+  if (!volume_.kernel_cache.has_pages(id)) {
     return false;
   }
   const std::shared_ptr<Inode> inode = inodes_.find(id.number);
@@ -38,7 +36,7 @@ Task<Result<>> PageRetention::prepare_eviction(InodeId id) {
 }
 
 Task<Result<>> PageRetention::revoke_remote_pages(const LockedInode& inode) {
-  if (inode->get_fields().size == 0 || !volume_.has_format_2() || !inode.guard.get_watchers()) {
+  if (inode->get_fields().size == 0 || !inode.guard.get_watchers()) {
     return Result<>();
   }
   return and_then(

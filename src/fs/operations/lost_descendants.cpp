@@ -59,7 +59,7 @@ Task<Result<>> flag_directory(Volume& volume, InodeCache& inodes, RecordNumber n
 Task<Result<>> flag_file_ancestors(Volume& volume, InodeCache& inodes, InodeId file) {
   LockedInode inode = CO_TRY(co_await inodes.lock(file, LockMode::kProtectedRead));
   const InodeFields fields = inode->get_fields();
-  if (!has_lost_stores(*inode) || fields.link_count == 0 || !volume.has_format_2()) {
+  if (!has_lost_stores(*inode) || fields.link_count == 0) {
     co_return {};
   }
   inode = {};
@@ -119,11 +119,10 @@ Task<Result<>> flag_link_directory(const NamespaceServices& services, RecordNumb
 
 void DirectoryFlagger::add_name(const Inode& inode, InodeId parent, bool keeps_old_name) {
   const InodeFields& fields = inode.get_fields();
-  awaits_adoption_ |= inode.is_directory() && services_.volume.has_format_2() &&
-                      !ignores_adoption_ &&
+  awaits_adoption_ |= inode.is_directory() && !ignores_adoption_ &&
                       !services_.pending_names.get_adoption_barrier().is_open();
   const RecordNumber old_parent = inode.is_directory() ? fields.parent.number : fields.last_parent;
-  if (!services_.volume.has_format_2() || (old_parent == parent.number && fields.link_count > 0)) {
+  if (old_parent == parent.number && fields.link_count > 0) {
     return;
   }
   if (may_have_lost_descendant(fields)) {

@@ -31,10 +31,6 @@ Task<Result<LockedInode>> SealOperations::lock_without_stores(InodeId id) {
 
 Task<Result<>> SealOperations::change_seal(InodeId id, SealChange change) {
   Volume& volume = services_.volume;
-  // During the conversion, a member can still be unaware of format 2.
-  if (!volume.has_format_2() || volume.superblock.is_converting) {
-    co_return make_error(EOPNOTSUPP);
-  }
   // Waits for the RELEASE of a close() that has just returned.
   co_await services_.files.get_open_files().get_uses().answer_query({id, ExclusiveUse::kWrite});
   LockedInode inode = CO_TRY(co_await lock_without_stores(id));

@@ -142,7 +142,7 @@ Task<Result<>> QuotaManager::prepare_downconversion(LockName name, LockMode gran
 }
 
 std::optional<QuotaReservation> QuotaManager::try_reserve(const QuotaCharge& charge) {
-  if (!volume_.has_format_2() || charge.amount.is_zero()) {
+  if (charge.amount.is_zero()) {
     return QuotaReservation();
   }
   QuotaReservation reservation(ledger_, charge.amount);
@@ -345,7 +345,7 @@ Task<Result<LockGuard>> QuotaManager::lock_exclusively(QuotaLock lock) const {
 }
 
 Task<Result<>> QuotaManager::load_limits() {
-  return has_limits_ || !volume_.has_format_2() ? Result<>() : lock_and_load_limits();
+  return has_limits_ ? Result<>() : lock_and_load_limits();
 }
 
 Task<Result<>> QuotaManager::lock_and_load_limits() {
@@ -571,9 +571,6 @@ Task<> QuotaManager::run_merger() {
 
 Task<> QuotaManager::run_maintenance() {
   EventLoop& loop = volume_.get_loop();
-  while (!volume_.has_format_2()) {
-    co_await ledger_.get_work_queue().wait_until(loop.get_time() + kMinMergePeriod);
-  }
   tasks_.spawn(keep_collection_lock(usage_collection_));
   tasks_.spawn(keep_collection_lock(change_collection_));
   tasks_.spawn(keep_collection_lock(orphan_collection_));

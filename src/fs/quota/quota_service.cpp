@@ -22,17 +22,6 @@ void apply_limit(uint64_t& total, uint64_t& free, int64_t limit, int64_t used) {
 
 }  // namespace
 
-Result<> QuotaService::check_format() const {
-  if (!volume_.has_format_2()) {
-    return make_error(EOPNOTSUPP,
-                      "quotas need disk format 2; run `rollfs upgrade finalize --format 2`");
-  }
-  if (volume_.superblock.is_converting) {
-    return make_error(EBUSY, "quotas are available once the conversion to disk format 2 has ended");
-  }
-  return {};
-}
-
 Task<Result<std::pair<InodeId, InodeFields>>> QuotaService::read_directory_fields(
     QuotaTarget target) {
   if (is_snapshot_number(target.id)) {
@@ -100,7 +89,6 @@ Task<Result<>> QuotaService::store_limit(QuotaKey key, InodeId directory, LimitC
 }
 
 Task<Result<>> QuotaService::set_limit(QuotaTarget target, LimitChange change) {
-  CO_TRY(check_format());
   if (target.type != QuotaType::kProject) {
     co_return co_await store_limit({target.type, static_cast<uint32_t>(target.id)}, {}, change, {});
   }
@@ -118,7 +106,6 @@ Task<Result<>> QuotaService::set_limit(QuotaTarget target, LimitChange change) {
 }
 
 Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
-  CO_TRY(check_format());
   if (target.type != QuotaType::kProject) {
     co_return co_await erase_limit({target.type, static_cast<uint32_t>(target.id)});
   }
@@ -132,7 +119,6 @@ Task<Result<>> QuotaService::delete_limit(QuotaTarget target) {
 }
 
 Task<Result<>> QuotaService::delete_project_limit(uint32_t project_id) {
-  CO_TRY(check_format());
   const LockGuard guard = CO_TRY(co_await quotas_.lock_exclusively(QuotaLock::kAssignment));
   CO_TRY(co_await assigner_.finish_assignment());
   const QuotaKey key{QuotaType::kProject, project_id};
@@ -182,7 +168,7 @@ Task<Result<>> QuotaService::delete_tree_limit(InodeId id, InodeFields fields) {
 Task<bool> QuotaService::try_collect_usage() {
   paths_.clear();
   EventLoop& loop = volume_.get_loop();
-  co_return check_format() &&
+  co_return !volume_.superblock.is_converting &&
       co_await run_with_timeout(loop, kCollectionTimeout, quotas_.collect_usage()) &&
       (co_await quotas_.can_store_all_accounts()).value_or(false);
 }
@@ -256,7 +242,6 @@ Task<Result<QuotaReport>> QuotaService::make_report(QuotaKey key, QuotaAmount us
 }
 
 Task<Result<QuotaReport>> QuotaService::read_report(QuotaTarget target) {
-  CO_TRY(check_format());
   QuotaKey key{target.type, static_cast<uint32_t>(target.id)};
   if (target.type == QuotaType::kProject) {
     key.id = CO_TRY(co_await read_directory_fields(target)).second.project_id;
@@ -269,7 +254,6 @@ Task<Result<QuotaReport>> QuotaService::read_report(QuotaTarget target) {
 }
 
 Task<Result<std::vector<QuotaReport>>> QuotaService::read_reports(bool includes_unlimited) {
-  CO_TRY(check_format());
   std::vector<QuotaKey> keys;
   if (includes_unlimited) {
     const QuotaAccounts accounts = CO_TRY(co_await read_all_quota_accounts(volume_));
@@ -300,7 +284,7 @@ Task<SpaceSummary> QuotaService::read_summary() {
   if (auto usage = co_await run_with_timeout(loop, kSummaryTimeout, services_.space.get_usage())) {
     summary.usage = *usage;
   }
-  if (!check_format()) {
+  if (volume_.superblock.is_converting) {
     summary.quotas.emplace();
   } else if (auto quotas = co_await run_with_timeout(loop, kSummaryTimeout, read_reports(false))) {
     summary.quotas = std::move(*quotas);
@@ -309,7 +293,6 @@ Task<SpaceSummary> QuotaService::read_summary() {
 }
 
 Task<Result<CheckedAccounts>> QuotaService::check_accounts(bool repairs) {
-  CO_TRY(check_format());
   if (repairs) {
     CO_TRY(co_await replace_damaged_quota_nodes(volume_));
     CO_TRY(co_await convert_skipped_inodes(services_));

@@ -72,7 +72,6 @@ class QuotaService {
     TimePoint expiry;
   };
 
-  [[nodiscard]] Result<> check_format() const;
   Task<Result<std::pair<InodeId, InodeFields>>> read_directory_fields(QuotaTarget target);
   Task<Result<>> store_limit(QuotaKey key, InodeId directory, LimitChange change,
                              std::optional<ProjectAssignment> assignment);

@@ -15,7 +15,7 @@ class SnapshotNamespace {
 
   // True if the name means kSnapshotListInode, unless a file has had it since before format 2.
   [[nodiscard]] bool is_reserved_name(InodeId parent, std::string_view name) const {
-    return parent == kRootInode && name == kSnapshotListName && volume_.has_format_2();
+    return parent == kRootInode && name == kSnapshotListName;
   }
   [[nodiscard]] bool is_read_only_name(InodeId parent, std::string_view name) const {
     return is_snapshot_inode(parent) || is_reserved_name(parent, name);

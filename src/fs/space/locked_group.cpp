@@ -37,7 +37,7 @@ Task<Result<LockedGroup>> LockedGroup::lock(const Volume& volume, GroupIndex ind
   LockGuard guard = CO_TRY(co_await volume.lock(LockType::kGroup, index, LockMode::kExclusive));
   LockedGroup group(volume, index, std::move(guard));
   CO_TRY(co_await group.load_header());
-  if (volume.has_format_2() && !group.header.has_copy && group.header != kUnopenedGroupHeader) {
+  if (!group.header.has_copy && group.header != kUnopenedGroupHeader) {
     CO_TRY(co_await group.add_bitmap_sums());
     CO_TRY(co_await group.try_add_copy());
   }
@@ -50,7 +50,6 @@ Task<Result<>> LockedGroup::load_header() {
   const uint64_t copy_offset = get_header_copy_offset(superblock, index_);
   Result<SectorPtr> primary;
   Result<SectorPtr> copy;
-  // Also in format 1, since this node may be the last to learn of the conversion.
   std::vector<Task<Result<>>> loads;
   loads.push_back(load_sector(*volume_, offset, primary));
   loads.push_back(load_sector(*volume_, copy_offset, copy));

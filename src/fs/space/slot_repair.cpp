@@ -110,7 +110,7 @@ Task<Result<>> repair_slot(const Volume& volume, SlotIndex slot) {
           "the table of slot {} is damaged at disk offset {}; the space that it listed there "
           "stays allocated until `rollfs fsck --repair`",
           slot, offsets[index]);
-      if (volume.has_format_2() && header.entry_count > 0) {
+      if (header.entry_count > 0) {
         volume.report_damage(make_quota_damage_report());
       }
       CO_TRY(

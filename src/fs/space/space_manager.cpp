@@ -298,12 +298,8 @@ void SpaceManager::record_demand(UnitKind kind, bool is_growth) {
   }
 }
 
-// Format 1 has no kind of entry for `unwritten`.
 Task<Result<Reservation>> SpaceManager::reserve_unwritten(uint64_t max_data_block_count,
                                                           UnwrittenBlocks& unwritten) {
-  if (!volume_.has_format_2()) {
-    co_return co_await reserve_up_to(max_data_block_count);
-  }
   if (unwritten.get_range_count() > 0) {
     co_return co_await reserve(0, SpacePriority::kGrowth);
   }

@@ -16,10 +16,6 @@ constexpr uint64_t kMinBatchCountPerGroup = 4;
 }  // namespace
 
 Task<Result<TrimProgress>> Trimmer::trim_from(uint64_t position) {
-  if (!volume_.has_format_2()) {
-    co_return make_error(EOPNOTSUPP,
-                         "trim needs disk format 2; see `rollfs upgrade finalize --help`");
-  }
   const auto completion = std::make_shared<Completion<Result<TrimProgress>>>();
   tasks_.spawn(store_step(position, completion));
   co_return co_await completion->take_value();

@@ -9,7 +9,7 @@ WriteTargets::~WriteTargets() {
 }
 
 Task<Result<>> WriteTargets::add_ranges(std::vector<BlockRange> ranges) {
-  if (ranges.empty() || !volume_.has_format_2()) {
+  if (ranges.empty()) {
     co_return {};
   }
   CO_TRY(co_await volume_.log.wait_for_capacity());

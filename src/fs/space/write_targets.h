@@ -15,7 +15,7 @@ class WriteTargets {
   WriteTargets& operator=(const WriteTargets&) = delete;
   ~WriteTargets();
 
-  // Returns once `ranges` are durably listed. Does nothing in format 1.
+  // Returns once `ranges` are durably listed.
   Task<Result<>> add_ranges(std::vector<BlockRange> ranges);
   // The same for the unwritten blocks that `extents` has in the file blocks [`begin`, `end`).
   Task<Result<>> add_unwritten_blocks(const ExtentTree& extents, uint64_t begin, uint64_t end);

@@ -62,9 +62,6 @@ Task<Result<SystemFiles::StoredFile>> SystemFiles::load_file(SystemFile file) {
 }
 
 Task<Result<Bytes>> SystemFiles::read_file(SystemFile file) {
-  if (!volume_.has_format_2()) {
-    co_return Bytes();
-  }
   const LockGuard guard =
       CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kProtectedRead));
   if (!cached_files_.contains(file)) {
@@ -130,9 +127,6 @@ BlockPointer SystemFiles::replace_blocks(const std::vector<BlockNumber>& old_blo
 
 Task<Result<>> SystemFiles::update_file(SystemFile file,
                                         std::function<Result<Bytes>(ByteSpan)> change_content) {
-  if (!volume_.has_format_2()) {
-    co_return make_error(EOPNOTSUPP, "disk format 1 has no system files");
-  }
   const LockGuard guard =
       CO_TRY(co_await volume_.lock(LockType::kSystemFiles, 0, LockMode::kExclusive));
   StoredFile stored = CO_TRY(co_await load_file(file));

@@ -17,7 +17,7 @@ class SystemFiles : private LockHooks {
   // The content stays cached until another node changes a file.
   Task<Result<Bytes>> read_file(SystemFile file);
   // Atomically and durably replaces the content with the result of `change_content`, also on a full
-  // volume. Fails with EFBIG if that exceeds kMaxSystemFileSize, and with EOPNOTSUPP in format 1.
+  // volume. Fails with EFBIG if that exceeds kMaxSystemFileSize.
   Task<Result<>> update_file(SystemFile file,
                              std::function<Result<Bytes>(ByteSpan)> change_content);
   // The same with the result of `make_content`, of at most `max_size` bytes. That runs in the

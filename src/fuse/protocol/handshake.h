@@ -31,7 +31,7 @@ bool supports_name_expiry(const fuse_init_in& offer);
 Result<fuse_init_out> negotiate_protocol(const fuse_init_in& offer, bool has_acls,
                                          bool is_exported = false);
 
-// Returns the further INIT flags that only save requests. Release 1.2.1 cannot serve them.
+// Returns the further INIT flags that only save requests.
 uint32_t choose_cache_flags(const fuse_init_in& offer, bool updates_access_times);
 
 // Fails unless this binary can serve a mount on which another one has negotiated `protocol`.

@@ -25,11 +25,9 @@ void InitResponder::send_reply(const Filesystem& filesystem, uint64_t mount_flag
           "MAP_SHARED will fail with ENODEV: the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux "
           "6.6)");
     }
-    if (filesystem.has_format_2()) {  // Else a live return to release 1.2.1 must stay possible.
-      reply->flags |= choose_cache_flags(
-          pending_init_->offer,
-          /*updates_access_times=*/(mount_flags & (MS_NOATIME | MS_RDONLY)) == 0);
-    }
+    reply->flags |=
+        choose_cache_flags(pending_init_->offer,
+                           /*updates_access_times=*/(mount_flags & (MS_NOATIME | MS_RDONLY)) == 0);
     protocol_ = {reply->minor, reply->flags, reply->flags2, reply->max_write};
     channel_.send_reply(pending_init_->request_id, as_message(*reply));
   } else {
