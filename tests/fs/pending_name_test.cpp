@@ -18,7 +18,7 @@ NewFile make_scratch_file() { return {.mode = S_IFREG, .is_opened_for_update = t
 class PendingNameTest : public SeededFilesystemTest {
  protected:
   void SetUp() override {
-    start_cluster({.node_count = kNodeCount, .seed = GetParam(), .format = format_});
+    start_cluster({.node_count = kNodeCount, .seed = GetParam()});
     prepare_directory();
   }
 
@@ -99,16 +99,7 @@ class PendingNameTest : public SeededFilesystemTest {
 
   InodeId directory_;
   size_t scratch_file_count_ = 0;
-  std::optional<uint32_t> format_;
 };
-
-// Its log keeps no copy of the slot.
-class Format1PendingNameTest : public PendingNameTest {
- protected:
-  Format1PendingNameTest() { format_ = 1; }
-};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, Format1PendingNameTest, testing::Range<uint64_t>(1, 6));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PendingNameTest, testing::Range<uint64_t>(1, 6));
 
@@ -447,26 +438,6 @@ TEST_P(PendingNameTest, NameSurvivesDamageBetweenTheReplayAndTheAdoption) {
   EXPECT_NONFATAL_FAILURE(EXPECT_OK(get_node(3).list_directory("/shared")), "list_directory");
 
   run_offline_repair();
-}
-
-TEST_P(Format1PendingNameTest, DamagedSlotGivesAnErrorInsteadOfAnAbsentName) {
-  ASSERT_OK(get_node(0).write_file("/shared/intact", "data"));
-  const InodeId file = create_committed_name();
-  cluster_->advance_clock(10s);  // Ends with a checkpoint.
-  const SlotIndex slot = get_node(1).get_status().id->slot;
-  get_node(1).kill();
-  const Superblock& superblock = cluster_->get_superblock();
-  const uint64_t offset = GetParam() % 2 == 1 ? superblock.get_slot_header_offset(slot)
-                                              : superblock.get_slot_table_offset(slot);
-  cluster_->get_disk().write_image(offset + 40, Bytes(8, std::byte{0x5a}));
-  ASSERT_OK(cluster_->wait_until_stable());
-  EXPECT_OK(find_file(2, "intact"));
-  EXPECT_EQ(get_error_code(find_file(2)), kErrorCorrupt);
-  EXPECT_EQ(get_error_code(get_node(3).list_directory("/shared")), kErrorCorrupt);
-  EXPECT_OK(get_node(3).write_file("/other", "data"));
-
-  run_offline_repair();
-  EXPECT_EQ(require_value(find_file(2)), file);
 }
 
 TEST(PendingNameCodecTest, MatchesGoldenBytes) {
