@@ -10,6 +10,11 @@ PREVIOUS_BINARY = os.environ["ROLLFS_1_3_1_BINARY"]
 FORMAT_1_ARGUMENTS = ("--binary", PREVIOUS_BINARY, "--format", 1)
 
 
+def finish_upgrade(cluster: Cluster) -> None:
+    run_rollfs("upgrade", "finalize", cluster.get_path(0))
+    cluster.start_arguments = ("--binary", BINARY)
+
+
 def convert_offline(cluster: Cluster) -> None:
     """Unmounts every node, converts a volume of format 1, and mounts the binary under test."""
     for node in range(cluster.node_count):
@@ -17,7 +22,7 @@ def convert_offline(cluster: Cluster) -> None:
     run_rollfs("upgrade", "convert", get_disk_url(cluster))
     for node in range(cluster.node_count):
         cluster.control_node(node, "start", "--binary", BINARY)
-    run_rollfs("upgrade", "finalize", cluster.get_path(0))
+    finish_upgrade(cluster)
 
 
 def convert_live(cluster: Cluster) -> None:
@@ -25,4 +30,4 @@ def convert_live(cluster: Cluster) -> None:
     run_rollfs("upgrade", "finalize", cluster.get_path(0), "--format", 2)
     for node in range(cluster.node_count):
         run_rollfs("upgrade", "node", cluster.get_path(node), "--binary", BINARY)
-    run_rollfs("upgrade", "finalize", cluster.get_path(0))
+    finish_upgrade(cluster)

@@ -23,7 +23,7 @@ def main() -> int:
     MARKER_DIRECTORY.mkdir(mode=0o700, exist_ok=True)
     subprocess.run(["mount", "-t", "tmpfs", "none", MARKER_DIRECTORY], check=True)
     actual = {}
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         holder = start_holder(cluster.get_path(1, "lock"))
         binaries = {"upgrade": BINARY, "downgrade": PREVIOUS_BINARY}
         for step, binary in (*binaries.items(), ("second upgrade", BINARY)):

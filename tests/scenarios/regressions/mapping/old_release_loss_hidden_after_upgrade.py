@@ -15,7 +15,7 @@ from releases import PREVIOUS_BINARY
 
 
 def main() -> int:
-    with ControlledCluster(2) as cluster:
+    with ControlledCluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         upgrade = ("upgrade", "node", cluster.get_path(1), "--binary")
         run_rollfs(*upgrade, PREVIOUS_BINARY)
         if "--control" in sys.argv:

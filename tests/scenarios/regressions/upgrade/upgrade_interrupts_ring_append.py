@@ -36,7 +36,7 @@ def append_records(path: str, uses_ring: bool, stop: Event, results: multiproces
 
 
 def main() -> int:
-    with Cluster(2) as cluster:
+    with Cluster(2, arguments=["-o", "max_protocol=1.3"]) as cluster:
         stop, results = multiprocessing.Event(), multiprocessing.Queue()
         jobs = []
         for name in map(str, range(FILE_COUNT)):
