@@ -278,7 +278,7 @@ TEST_P(NamespaceRaceTest, ExactlyOneOfConcurrentCreatesCreatesTheFile) {
 TEST_P(NamespaceRaceTest, OnlyOneOfTwoCrossedDirectoryRenamesSucceeds) {
   start_cluster({.seed = GetParam()});
   for (size_t round = 0; round < 10; ++round) {
-    // The renames share no parent, so only the rename lock orders them.
+    // The renames share no parent, so only the ancestry locks order them.
     const std::array parents = {fmt::format("/left{}", round), fmt::format("/right{}", round)};
     for (const std::string& parent : parents) {
       for (const char* suffix : {"", "/moved", "/moved/inner"}) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "fs/directory/ancestry_locks.h"
 
 namespace rollfs {
 namespace {
@@ -13,6 +14,17 @@ constexpr uint32_t kMaxDirectoryChangeCount = 2;
 std::optional<BucketEntry> copy_entry(const Bucket& bucket, const LockedName& name) {
   const BucketEntry* entry = bucket.find(name.hash, name.name);
   return entry == nullptr ? std::nullopt : std::optional(*entry);
+}
+
+std::vector<AncestryQuery> list_ancestry_queries(std::span<const LockedName> names) {
+  std::vector<AncestryQuery> queries;
+  for (const LockedName& name : names) {
+    const LockedName& other = &name == &names.front() ? names.back() : names.front();
+    if (name.entry && name.is_directory()) {
+      queries.push_back({name.entry->inode, other.parent, name.is_removed});
+    }
+  }
+  return queries;
 }
 
 LockMode get_bucket_mode(const LockedName& name) {
@@ -71,10 +83,10 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
   }
   Result<> ancestry;
   if (!named_directories.empty() && names.front().parent != names.back().parent) {
-    LockGuard guard =
-        CO_TRY(co_await services_.volume.lock(LockType::kRename, 0, LockMode::kExclusive));
-    guards_.name_guards.push_back(std::move(guard));
-    ancestry = co_await check_ancestry(names);
+    LockedAncestry locked = CO_TRY(
+        co_await lock_ancestry(services_.volume, services_.inodes, list_ancestry_queries(names)));
+    guards_.name_guards = std::move(locked.guards);
+    ancestry = std::move(locked.result);
   }
   for (const RecordNumber number : named_directories) {
     LockGuard guard = CO_TRY(co_await services_.watcher.lock_name(number));
@@ -171,43 +183,6 @@ Task<Result<bool>> NameLockSet::read_entry(LockedName& name, const LockedName& f
 void NameLockSet::record_directory_change() {
   count_probe("fs.directory_changed_while_locking");
   ++directory_change_count_;
-}
-
-Task<Result<>> NameLockSet::check_ancestry(std::span<LockedName> names) {
-  for (const LockedName& name : names) {
-    if (!name.entry || !name.is_directory()) {
-      continue;
-    }
-    const LockedName& other = &name == &names.front() ? names.back() : names.front();
-    const bool is_ancestor = CO_TRY(co_await is_within(other.parent, name.entry->inode));
-    if (is_ancestor) {
-      count_probe("fs.rename_into_own_subtree");
-      co_return make_error(name.is_removed ? ENOTEMPTY : EINVAL);
-    }
-  }
-  co_return {};
-}
-
-// Requires the rename lock, under which no directory changes its parent.
-Task<Result<bool>> NameLockSet::is_within(InodeId id, InodeId ancestor) {
-  std::set<InodeId> visited;
-  while (id != ancestor && id != kRootInode) {
-    if (!visited.insert(id).second) {
-      co_return make_error(kErrorCorrupt, "directory {} is its own ancestor", id.number);
-    }
-    const Result<InodeFields> fields = co_await services_.inodes.read_fields(id);
-    if (!fields && fields.error().code != ESTALE) {
-      co_return Failure(fields.error());
-    }
-    if (!fields || fields->link_count == 0) {
-      co_return make_error(ENOENT);
-    }
-    if (!S_ISDIR(fields->mode)) {
-      co_return make_error(ENOTDIR);
-    }
-    id = fields->parent;
-  }
-  co_return id == ancestor;
 }
 
 // Subdirectories change the link count in the index of a parent, which needs its lock in EX.

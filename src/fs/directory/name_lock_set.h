@@ -74,8 +74,6 @@ class NameLockSet {
   void propose_name(LockedName& name, const LockedName& first, const LockedDirectory& directory);
   [[nodiscard]] bool is_pending_entry_stale(const LockedName& name) const;
   void record_directory_change();
-  Task<Result<>> check_ancestry(std::span<LockedName> names);
-  Task<Result<bool>> is_within(InodeId id, InodeId ancestor);
   Task<Result<>> lock_directories(std::span<LockedName> names, bool moves_directory);
   Task<Result<bool>> lock_buckets(std::span<LockedName> names);
   bool exclude_pending_names(std::span<LockedName> names);
