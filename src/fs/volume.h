@@ -18,7 +18,7 @@ namespace rollfs {
 enum class LockType : uint8_t {
   kSnapshots = 19,            // kSnapshotTableLock and kDeadListLock.
   kSlot = 1,                  // The header and the table of a slot.
-  kRename = 2,                // 1 + N: subdirectories of N. Then 0: moves between parents.
+  kRename = 2,                // 1 + N: subdirectories of N. Then 0 and the ancestry locks: moves.
   kDirectoryName = 3,         // PR: the kernel may cache the name of this directory.
   kDirectoryMaintenance = 4,  // Only tried. Elects one node to reorganize a shared directory.
   kPendingNames = 15,   // CW: the node may have pending names in this directory. PR: no other has.

@@ -37,6 +37,8 @@ inline constexpr ProtocolFeature kRegistrationExpiryFeature{kProtocol14};
 inline constexpr ProtocolFeature kGeneralPendingNameFeature{kProtocol14};
 // InodeFields::has_mapped_holes.
 inline constexpr ProtocolFeature kMappedHolesFeature{kProtocol14};
+// The value of an index lock lists the changed buckets.
+inline constexpr ProtocolFeature kBucketHistoryFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

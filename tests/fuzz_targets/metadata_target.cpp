@@ -12,6 +12,7 @@
 #include "format/system_files.h"
 #include "format/view_codec.h"
 #include "format/xattrs.h"
+#include "fs/directory/bucket_history.h"
 #include "fs/directory/bucket_value.h"
 #include "fs/directory/directory_times_value.h"
 #include "fs/directory/name_value.h"
@@ -94,9 +95,10 @@ class MetadataTargets : FormatSamples {
             MetadataType::kDirectoryTimes, times_,
             [](const Metadata& sector, const auto&) { return decode_directory_times(sector); },
             encode_directory_times),
-        make_payload_target(MetadataType::kPendingNames,
-                            std::vector<PendingName>{{kRootInode, entries_.front()}},
-                            decode_pending_names, encode_pending_names),
+        make_payload_target(
+            MetadataType::kPendingNames,
+            std::vector<PendingName>{{kRootInode, entries_.front()}, {kRootInode, entries_.back()}},
+            decode_pending_names, encode_pending_names),
         make_extent_target(TreeKind::kFile, node_),
         make_extent_target(TreeKind::kDirectory, node_),
         make_payload_target(MetadataType::kGroupHeader, group_, decode_group_header,
@@ -131,6 +133,8 @@ class MetadataTargets : FormatSamples {
         make_acl_target(),
         make_lock_value_target<BucketValue>({{1, 2}, {1, 2, encode_bucket_entries(entries_)}},
                                             decode_bucket_value, encode_bucket_value),
+        make_lock_value_target<BucketHistory>({{{1, 2}, {3, 4}}}, decode_bucket_history,
+                                              encode_bucket_history),
         make_inode_value_target(),
         make_extent_target(TreeKind::kFile, checksummed_leaf_),
         make_round_trip_target<DamageList>({damage_list_}, decode_damage_list, encode_damage_list),

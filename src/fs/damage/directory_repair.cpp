@@ -316,7 +316,7 @@ class DirectoryRebuilder {
         new_bucket_count + (kept_buckets_.size() / ExtentTree::kMinBlocksPerNode),
         SpacePriority::kRemoval));
 
-    services_.buckets.evict_directory(id_.number);
+    services_.buckets.evict_directory(id_);
     auto claim = claims.begin();
     inode->modify_fields().index_record = claim->get_number();
     directory_.directory =

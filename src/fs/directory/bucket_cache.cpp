@@ -250,6 +250,9 @@ bool BucketCache::is_checkpointed(const Bucket& bucket) const {
 
 // The order of the hash table makes this a random replacement.
 void BucketCache::evict_excess() {
+  while (get_size() > capacity_ && !retained_buckets_.empty()) {
+    take_retained_buckets(retained_buckets_.begin()->first);
+  }
   if (size_ <= std::max(capacity_, size_after_eviction_ + (capacity_ / 8))) {
     return;
   }
@@ -286,9 +289,43 @@ Task<Result<>> BucketCache::flush_directory(RecordNumber directory) {
   return volume_.log.flush_sectors(std::move(offsets));
 }
 
-void BucketCache::evict_directory(RecordNumber directory) {
-  for (const RecordNumber number : list_buckets(directory)) {
+void BucketCache::evict_directory(InodeId directory,
+                                  std::optional<BucketHistory::Position> position) {
+  take_retained_buckets(directory);
+  RetainedBuckets retained{position.value_or(BucketHistory::Position())};
+  for (const RecordNumber number : list_buckets(directory.number)) {
+    std::shared_ptr<Bucket> bucket = buckets_.at(number);
     evict(number);
+    if (position && bucket->coverage_ == Bucket::Coverage::kIndexLock) {
+      retained.size += std::exchange(bucket->charged_size_, 0);
+      retained.buckets.push_back(std::move(bucket));
+    }
+  }
+  if (!retained.buckets.empty()) {
+    retained_size_ += retained.size;
+    retained_buckets_[directory] = std::move(retained);
+  }
+}
+
+BucketCache::RetainedBuckets BucketCache::take_retained_buckets(InodeId directory) {
+  auto node = retained_buckets_.extract(directory);
+  RetainedBuckets retained = node ? std::move(node.mapped()) : RetainedBuckets();
+  retained_size_ -= retained.size;
+  return retained;
+}
+
+void BucketCache::restore_directory(InodeId directory,
+                                    const std::optional<BucketHistory>& history) {
+  const RetainedBuckets retained = take_retained_buckets(directory);
+  const auto changes = history ? history->list_changes(retained.position) : std::nullopt;
+  if (!changes) {
+    return;
+  }
+  count_probe("fs.buckets_restored");
+  for (const std::shared_ptr<Bucket>& bucket : retained.buckets) {
+    if (!buckets_.contains(bucket->number_) && std::ranges::count(*changes, bucket->number_) == 0) {
+      insert(bucket);
+    }
   }
 }
 

@@ -1,9 +1,11 @@
 // The cached buckets of all directories, and their kBucket locks.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "fs/directory/bucket.h"
+#include "fs/directory/bucket_history.h"
 #include "fs/directory/bucket_value.h"
 #include "fs/space/record_pool.h"
 
@@ -31,7 +33,7 @@ class BucketCache : private LockHooks {
   BucketCache(Volume& volume, BlockPool& blocks, uint64_t capacity);
   void set_capacity(uint64_t capacity);
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
-  [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] uint64_t get_size() const { return size_ + retained_size_; }
 
   Task<Result<LockedBucket>> lock(Access access, RecordNumber number, LockMode mode);
   [[nodiscard]] bool is_current(RecordNumber number) const;
@@ -55,11 +57,22 @@ class BucketCache : private LockHooks {
 
   // Writes the changed buckets of `directory` home.
   Task<Result<>> flush_directory(RecordNumber directory);
-  void evict_directory(RecordNumber directory);
+  // Precedes the loss of the index lock. With a `position`, sets the buckets aside.
+  void evict_directory(InodeId directory, std::optional<BucketHistory::Position> position = {});
+  // Follows the next grant of that lock. Restores the buckets that `history` shows as unchanged.
+  void restore_directory(InodeId directory, const std::optional<BucketHistory>& history);
   // Evicts the buckets that only the index lock in EX kept current.
   void evict_covered_buckets(RecordNumber directory);
 
  private:
+  // Outside `buckets_`, since their records can get another use meanwhile.
+  struct RetainedBuckets {
+    BucketHistory::Position position;
+    std::vector<std::shared_ptr<Bucket>> buckets;
+    uint64_t size = 0;
+  };
+
+  RetainedBuckets take_retained_buckets(InodeId directory);
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
                                         LockValue& value) override;
@@ -93,6 +106,8 @@ class BucketCache : private LockHooks {
   uint64_t size_ = 0;                 // Counts each bucket as of its last use.
   boost::unordered_flat_map<RecordNumber, std::shared_ptr<Bucket>> buckets_;
   boost::unordered_flat_map<RecordNumber, std::set<RecordNumber>> buckets_by_directory_;
+  std::map<InodeId, RetainedBuckets> retained_buckets_;
+  uint64_t retained_size_ = 0;
 };
 
 }  // namespace rollfs

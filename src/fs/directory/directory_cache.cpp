@@ -16,6 +16,8 @@ constexpr uint64_t kPrefetchBucketCount = 64;
 constexpr uint64_t kMissesBeforeReadAhead = 32;
 constexpr uint64_t kReadAheadBucketCount = 32;
 constexpr uint64_t kTypicalBucketMemorySize = 10 * kKiB;
+// A directory with fewer buckets has no BucketHistory, since one batch of reads loads them all.
+constexpr size_t kMinHistoryBucketCount = 8;
 
 }  // namespace
 
@@ -56,6 +58,32 @@ void Directory::store_times(const SectorPtr& sector, bool is_new_record) {
                                  : get_record_history(sector->get_content());
   retention_.prepare_change(fields_.times_record, *sector, record.history);
   volume_.log.update_sector(sector, MetadataType::kDirectoryTimes, encode_directory_times(record));
+}
+
+void Directory::record_bucket_change(RecordNumber number) {
+  if (!changed_buckets_ || std::ranges::count(*changed_buckets_, number) > 0) {
+    return;
+  }
+  changed_buckets_->push_back(number);
+  if (changed_buckets_->size() > BucketHistory::kMaxBucketCount) {
+    changed_buckets_.reset();
+  }
+}
+
+// The buckets of a shared directory change without the index lock in EX.
+LockValue Directory::extend_bucket_history(const LockValue& value) {
+  const auto changed_buckets = std::exchange(changed_buckets_, std::vector<RecordNumber>());
+  if (!volume_.has_feature(kBucketHistoryFeature) || fields_.is_shared || fields_.is_removed ||
+      (buckets.get_root_level() == 0 &&
+       buckets.find(0, kHashKeyCount).size() < kMinHistoryBucketCount)) {
+    return {};
+  }
+  std::optional<BucketHistory> history = decode_bucket_history(value);
+  if (!history || !changed_buckets) {
+    return encode_bucket_history({{.series = volume_.environment.random.generate_integer()}});
+  }
+  history->append_changes(*changed_buckets);
+  return encode_bucket_history(*history);
 }
 
 void Directory::serialize() {
@@ -120,6 +148,11 @@ Task<Result<LockedDirectory>> DirectoryCache::wait_for_directory(
       co_return add_context(loaded.error(), fmt::format("index of directory {}", id.number));
     }
     locked.directory = CO_TRY(std::move(loaded));
+    const bool has_value = !volume_.locks.get_ranges().is_implied(
+        make_lock_name(LockType::kDirectoryIndex, id.number));
+    buckets_.restore_directory(
+        locked->get_id(),
+        has_value ? decode_bucket_history(locked.guard.get_value()) : std::nullopt);
   }
   if (locked->get_id() != id) {
     co_return make_error(ESTALE);
@@ -220,9 +253,12 @@ void DirectoryCache::handle_conflict(LockName name, LockMode /*requested_mode*/)
   }
 }
 
-Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
-                                                      LockMode target_mode, LockValue& /*value*/) {
+Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode granted_mode,
+                                                      LockMode target_mode, LockValue& value) {
   const std::shared_ptr<Directory> directory = find(name.number);
+  if (granted_mode == LockMode::kExclusive) {
+    value = directory ? directory->extend_bucket_history(value) : LockValue();
+  }
   if (!directory) {
     // After a live upgrade, the kernel can have attributes that the previous daemon gave it.
     invalidate_kernel_attributes(name.number);
@@ -249,7 +285,9 @@ Task<Result<>> DirectoryCache::prepare_downconversion(LockName name, LockMode /*
     if (id) {
       co_await volume_.kernel_cache.revoke_attributes(*id);
     }
-    buckets_.evict_directory(name.number);
+    const std::optional<BucketHistory> history = decode_bucket_history(value);
+    buckets_.evict_directory(directory->get_id(),
+                             history ? std::optional(history->position) : std::nullopt);
     directories_.erase(name.number);
   } else if (directory->fields_.is_shared) {
     buckets_.evict_covered_buckets(name.number);
@@ -278,6 +316,9 @@ Task<Result<LockedBucket>> DirectoryCache::lock_bucket(const LockedDirectory& di
                                                        uint64_t name_hash, LockMode mode) {
   return and_then(find_bucket(directory, get_hash_key(name_hash)), [this, &directory,
                                                                     mode](const Extent& range) {
+    if (mode == LockMode::kExclusive) {
+      directory->record_bucket_change(range.value);
+    }
     const bool reads_ahead = !directory->fields_.is_shared && !buckets_.is_current(range.value) &&
                              record_bucket_miss(*directory);
     return reads_ahead ? read_ahead_and_lock(directory, range, mode)
@@ -366,6 +407,7 @@ Task<Result<>> DirectoryCache::split_bucket(const LockedDirectory& directory, ui
   const Reservation reservation = CO_TRY(
       co_await space_.reserve(std::min(claims.size(), lower->get_entries().size()), priority));
 
+  directory->record_bucket_change(range.value);
   Extents parts(part_count, range);
   const auto width = static_cast<uint32_t>(range.length / part_count);
   for (size_t index = claims.size(); index > 0; --index) {
@@ -404,6 +446,7 @@ std::shared_ptr<Directory> DirectoryCache::create_index(InodeId id, RecordClaim 
                               std::move(root)};
   auto directory = std::make_shared<Directory>(volume_, space_.get_blocks(), id, index_record,
                                                index_claim.consume(), std::move(record));
+  directory->changed_buckets_.reset();
   volume_.log.mark_dirty(*directory);
   directories_[id.number] = directory;
   return directory;

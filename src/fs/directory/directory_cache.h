@@ -42,6 +42,9 @@ class Directory : public Serializable {
   friend class DirectoryCache;
 
   void serialize() override;
+  void record_bucket_change(RecordNumber number);
+  // Returns the value with which the index lock leaves EX.
+  LockValue extend_bucket_history(const LockValue& value);
 
   Volume& volume_;
   SnapshotRetention& retention_;
@@ -51,6 +54,8 @@ class Directory : public Serializable {
   DirectoryIndexFields fields_;
   RecordHistory times_history_;  // Set by DirectoryCache::free_buckets().
   uint64_t bucket_miss_count_ = 0;
+  // The buckets that the value of the index lock has yet to list, or nothing if they are unknown.
+  std::optional<std::vector<RecordNumber>> changed_buckets_{std::in_place};
 };
 
 struct LockedDirectory {
