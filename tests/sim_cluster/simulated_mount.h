@@ -106,9 +106,16 @@ class SimulatedMount : public MountFrontend,
   void set_directory_locator(DirectoryLocator& locator) override { locator_ = &locator; }
   // Requires is_attached().
   DirectoryLocator& get_directory_locator() { return *locator_; }
-  Task<> follow_directory(InodeId /*id*/) override {
+  // `follower` runs as a part of each later follow_directory().
+  void set_directory_follower(std::function<Task<>(InodeId)> follower) {
+    directory_follower_ = std::move(follower);
+  }
+  Task<> follow_directory(InodeId id) override {
     if (loop_.get_time() < directory_move_time_) {
       co_await sleep_until(directory_move_time_);
+    }
+    if (directory_follower_) {
+      co_await directory_follower_(id);
     }
   }
   // The next revocation of a name never returns.
@@ -240,6 +247,7 @@ class SimulatedMount : public MountFrontend,
   bool is_paused_ = false;
   bool is_replacing_daemon_ = false;
   DirectoryLocator* locator_ = nullptr;
+  std::function<Task<>(InodeId)> directory_follower_;
   bool blocks_next_revocation_ = false;
   TimePoint directory_move_time_;
   std::vector<InodeId> deferred_drops_;  // Until resume_filesystem().

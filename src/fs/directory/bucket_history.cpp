@@ -34,9 +34,9 @@ std::optional<std::span<const RecordNumber>> BucketHistory::list_changes(Positio
 
 LockValue encode_bucket_history(const BucketHistory& history) {
   Bytes encoded;
-  append_packed(encoded,
-                WireBucketHistory{kBucketHistoryLayout, static_cast<uint8_t>(history.buckets.size()),
-                                  history.position.series, history.position.change_count});
+  append_packed(
+      encoded, WireBucketHistory{kBucketHistoryLayout, static_cast<uint8_t>(history.buckets.size()),
+                                 history.position.series, history.position.change_count});
   for (const RecordNumber number : history.buckets) {
     append_packed(encoded, Le64(number));
   }

@@ -10,6 +10,18 @@ namespace {
 
 constexpr size_t kMaxQueueFollowerCount = 64;
 
+// The value of a kDirectoryName lock. It can be outdated, since release 1.3.1 only passes it on.
+struct WireNameHint {
+  uint8_t layout;
+  Le64 name_hash;
+};
+constexpr uint8_t kNameHintLayout = 1;
+
+std::string find_name_in_bucket(const Bucket& bucket, InodeId id) {
+  const auto found = std::ranges::find(bucket.get_entries(), id, &BucketEntry::inode);
+  return found == bucket.get_entries().end() ? "" : found->name;
+}
+
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(Volume& volume, InodeCache& inodes, ReferenceTable& references,
@@ -59,11 +71,17 @@ Task<> DirectoryWatcher::watch_name(InodeId id) {
   }
 }
 
-Task<Result<LockGuard>> DirectoryWatcher::lock_name(RecordNumber number) {
+Task<Result<LockGuard>> DirectoryWatcher::lock_name(RecordNumber number,
+                                                    std::optional<uint64_t> new_name_hash) {
   const auto request = requested_names_.insert(number);
   const ScopeExit finish_request([&] { requested_names_.erase(request); });
   references_.set_name_guard(number, {});
-  co_return co_await volume_.lock(LockType::kDirectoryName, number, LockMode::kExclusive);
+  LockGuard guard =
+      CO_TRY(co_await volume_.lock(LockType::kDirectoryName, number, LockMode::kExclusive));
+  if (new_name_hash) {
+    guard.set_value(LockValue(as_bytes(WireNameHint{kNameHintLayout, *new_name_hash})));
+  }
+  co_return guard;
 }
 
 Task<> DirectoryWatcher::wait_for_other_nodes(std::array<RecordNumber, 2> numbers) {
@@ -136,6 +154,14 @@ Task<> DirectoryWatcher::follow_directory(InodeId id, [[maybe_unused]] std::shar
     co_return;
   }
   count_probe("fs.directory_followed");
+  const auto hint = ByteReader(guard->get_value()).read<WireNameHint>();
+  const auto entry = hint.layout == kNameHintLayout ? name_hashes_.emplace(id, hint.name_hash)
+                                                    : name_hashes_.end();
+  const ScopeExit erase_hint([&] {
+    if (entry != name_hashes_.end()) {
+      name_hashes_.erase(entry);
+    }
+  });
   co_await volume_.kernel_cache.follow_directory(id);
   keep_name_guard(id, std::move(*guard));
 }
@@ -159,19 +185,25 @@ Task<Result<DirectoryLocation>> DirectoryWatcher::locate_directory(InodeId id,
   if (const BucketEntry* entry = pending_names_.find_by_inode(fields.parent, id)) {
     co_return DirectoryLocation{fields.parent, entry->name};
   }
-  const bool is_unchanged = CO_TRY(co_await has_entry(fields.parent, likely_name, id));
-  if (is_unchanged) {
-    co_return DirectoryLocation{fields.parent, std::move(likely_name)};
+  std::vector<uint64_t> hashes;
+  if (const auto hint = name_hashes_.find(id); hint != name_hashes_.end()) {
+    hashes.push_back(hint->second);
+  }
+  if (!likely_name.empty()) {
+    hashes.push_back(hash_name(likely_name, volume_.superblock));
+  }
+  std::string name;
+  for (const uint64_t hash : hashes) {
+    name = CO_TRY(co_await find_name(fields.parent, hash, id));
+    if (!name.empty()) {
+      co_return DirectoryLocation{fields.parent, std::move(name)};
+    }
   }
   count_probe("fs.parent_scanned");
   const LockedDirectory parent =
       CO_TRY(co_await resolver_.lock_for_listing(fields.parent, /*cookie=*/0));
-  std::string name;
   const std::function<bool(const Bucket&)> search_bucket = [&](const Bucket& bucket) {
-    const auto found = std::ranges::find(bucket.get_entries(), id, &BucketEntry::inode);
-    if (found != bucket.get_entries().end()) {
-      name = found->name;
-    }
+    name = find_name_in_bucket(bucket, id);
     return name.empty();
   };
   CO_TRY(co_await directories_.visit_buckets(parent, 0, search_bucket));
@@ -181,17 +213,12 @@ Task<Result<DirectoryLocation>> DirectoryWatcher::locate_directory(InodeId id,
   co_return DirectoryLocation{fields.parent, std::move(name)};
 }
 
-Task<Result<bool>> DirectoryWatcher::has_entry(InodeId parent, std::string_view name, InodeId id) {
-  if (name.empty()) {
-    co_return false;
-  }
-  const uint64_t hash = hash_name(name, volume_.superblock);
+Task<Result<std::string>> DirectoryWatcher::find_name(InodeId parent, uint64_t hash, InodeId id) {
   const LockedDirectory directory =
       CO_TRY(co_await directories_.lock(parent, LockMode::kProtectedRead));
   const LockedBucket bucket =
       CO_TRY(co_await directories_.lock_bucket(directory, hash, LockMode::kProtectedRead));
-  const BucketEntry* entry = bucket->find(hash, name);
-  co_return entry != nullptr && entry->inode == id;
+  co_return find_name_in_bucket(*bucket, id);
 }
 
 }  // namespace rollfs

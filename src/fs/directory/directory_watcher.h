@@ -27,8 +27,10 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   Task<Result<SubdirectoryFreeze>> lock_subdirectories(std::set<InodeId> parents);
   // Takes the name lock of a referenced directory, and keeps it until another node needs it.
   Task<> watch_name(InodeId id);
-  // Locks the name of a directory for its rename or removal.
-  Task<Result<LockGuard>> lock_name(RecordNumber number);
+  // Locks the name of a directory for its rename or removal. The lock value tells its followers
+  // `new_name_hash`, as a hint.
+  Task<Result<LockGuard>> lock_name(RecordNumber number,
+                                    std::optional<uint64_t> new_name_hash = {});
   // Call after a rename of the directories, without any lock. Ignores the number 0.
   Task<> wait_for_other_nodes(std::array<RecordNumber, 2> numbers);
   // As DirectoryLocator::start_following(), but returns when the kernel has looked the directory
@@ -47,7 +49,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   void spawn_follower(InodeId id, std::shared_ptr<void> pin);
   Task<> follow_queued_directories();
   void keep_name_guard(InodeId id, LockGuard guard);
-  Task<Result<bool>> has_entry(InodeId parent, std::string_view name, InodeId id);
+  // Returns the name of `id` in the bucket of `hash`, which is empty if there is none.
+  Task<Result<std::string>> find_name(InodeId parent, uint64_t hash, InodeId id);
 
   Volume& volume_;
   InodeCache& inodes_;
@@ -55,7 +58,8 @@ class DirectoryWatcher : private LockHooks, private DirectoryLocator {
   DirectoryCache& directories_;
   PendingNames& pending_names_;
   NameResolver& resolver_;
-  std::multiset<RecordNumber> requested_names_;  // By lock_name().
+  std::multiset<RecordNumber> requested_names_;   // By lock_name().
+  std::multimap<InodeId, uint64_t> name_hashes_;  // From the lock values of running followers.
   std::map<InodeId, std::weak_ptr<LockGuard>> frozen_parents_;
   std::deque<std::pair<InodeId, std::shared_ptr<void>>> queued_directories_;  // With their pins.
   bool is_stopped_ = false;

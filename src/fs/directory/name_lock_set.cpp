@@ -16,12 +16,15 @@ std::optional<BucketEntry> copy_entry(const Bucket& bucket, const LockedName& na
   return entry == nullptr ? std::nullopt : std::optional(*entry);
 }
 
+const LockedName& get_other_name(std::span<const LockedName> names, const LockedName& name) {
+  return &name == &names.front() ? names.back() : names.front();
+}
+
 std::vector<AncestryQuery> list_ancestry_queries(std::span<const LockedName> names) {
   std::vector<AncestryQuery> queries;
   for (const LockedName& name : names) {
-    const LockedName& other = &name == &names.front() ? names.back() : names.front();
     if (name.entry && name.is_directory()) {
-      queries.push_back({name.entry->inode, other.parent, name.is_removed});
+      queries.push_back({name.entry->inode, get_other_name(names, name).parent, name.is_removed});
     }
   }
   return queries;
@@ -68,14 +71,14 @@ Task<Result<>> NameLockSet::lock_times() {
 }
 
 Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
-  std::set<RecordNumber> named_directories;
+  std::map<RecordNumber, uint64_t> named_directories;  // With the hash of the other name.
   for (LockedName& name : names) {
     const bool is_current = CO_TRY(co_await read_entry(name, names.front()));
     if (!is_current) {
       co_return false;
     }
     if (name.entry && name.is_directory()) {
-      named_directories.insert(name.entry->inode.number);
+      named_directories[name.entry->inode.number] = get_other_name(names, name).hash;
     }
   }
   if (!named_directories.empty() && subdirectory_guards_.empty()) {
@@ -88,8 +91,8 @@ Task<Result<bool>> NameLockSet::try_lock(std::span<LockedName> names) {
     guards_.name_guards = std::move(locked.guards);
     ancestry = std::move(locked.result);
   }
-  for (const RecordNumber number : named_directories) {
-    LockGuard guard = CO_TRY(co_await services_.watcher.lock_name(number));
+  for (const auto& [number, new_name_hash] : named_directories) {
+    LockGuard guard = CO_TRY(co_await services_.watcher.lock_name(number, new_name_hash));
     guards_.name_guards.push_back(std::move(guard));
   }
   do {
