@@ -22,13 +22,15 @@ add_layer(fuse rollfs_frontend LAYERS protocol host state names data locks opera
 add_layer(daemon rollfs_fuse PARTS supervisor upgrade)
 add_layer(fsck rollfs_membership rollfs_wal)
 add_layer(monitor rollfs_node)
+add_layer(trees rollfs_base nlohmann_json::nlohmann_json)
+add_layer(replication rollfs_fsck rollfs_trees)
 add_layer(tools/disk_server rollfs_disk)
 add_layer(tools/bench rollfs_base nlohmann_json::nlohmann_json)
 add_layer(tools/bench/floor rollfs_daemon)
 add_layer(tools/history rollfs_bench)
 add_layer(tools/cluster rollfs_node rollfs_disk_server)
 add_layer(cli rollfs_cluster rollfs_daemon rollfs_disk_server rollfs_floor rollfs_fsck rollfs_history
-          rollfs_monitor CLI11::CLI11 HEADERS <CLI/CLI.hpp> <nlohmann/json.hpp>)
+          rollfs_monitor rollfs_replication CLI11::CLI11 HEADERS <CLI/CLI.hpp> <nlohmann/json.hpp>)
 
 add_executable(rollfs cli/main.cpp)
 target_link_libraries(rollfs PRIVATE rollfs_cli)

@@ -6,7 +6,7 @@ add_layer(sim_disk rollfs_sim rollfs_disk_server rollfs_format)
 add_layer(sim_cluster rollfs_sim_disk rollfs_frontend rollfs_fsck rollfs_support)
 target_compile_definitions(rollfs_sim_cluster
                            PRIVATE ROLLFS_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
-add_layer(fuzz_targets rollfs_daemon rollfs_sim_cluster rollfs_support)
+add_layer(fuzz_targets rollfs_daemon rollfs_replication rollfs_sim_cluster rollfs_support)
 
 add_test_program(base rollfs_base)
 add_test_program(runtime rollfs_sim)

@@ -24,7 +24,8 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"us", Duration(1us).count(
                                                      {"s", Duration(1s).count()},
                                                      {"m", Duration(1min).count()},
                                                      {"min", Duration(1min).count()},
-                                                     {"h", Duration(1h).count()}});
+                                                     {"h", Duration(1h).count()},
+                                                     {"d", Duration(24h).count()}});
 
 // Returns nothing unless `text` is a decimal number followed by one of `units`, with a product
 // below 2^63. A fraction needs a suffix, and the product is rounded down.
@@ -77,10 +78,10 @@ Result<Duration> parse_duration(std::string_view text) {
   if (const std::optional<uint64_t> nanoseconds = parse_quantity(text, kDurationUnits)) {
     return Duration(*nanoseconds);
   }
-  return make_error(
-      EINVAL,
-      "invalid duration '{}': expected a number with the suffix us, ms, s, m or h, below 2^63 ns",
-      text);
+  return make_error(EINVAL,
+                    "invalid duration '{}': expected a number with the suffix us, ms, s, m, h or "
+                    "d, below 2^63 ns",
+                    text);
 }
 
 std::string format_size(uint64_t size) {

@@ -30,7 +30,7 @@ Result<uint64_t> parse_size(std::string_view text);
 // Parses a number with an optional suffix K, M or G (powers of 1000), in either case.
 Result<uint64_t> parse_count(std::string_view text);
 
-// Parses a number with the suffix us, ms, s, m, min or h. "0" needs no suffix.
+// Parses a number with the suffix us, ms, s, m, min, h or d. "0" needs no suffix.
 Result<Duration> parse_duration(std::string_view text);
 
 // Returns text for display, such as "512 B" or "1.5 GiB".

@@ -24,6 +24,7 @@
 #include "cli/settings_commands.h"
 #include "cli/snapshot_command.h"
 #include "cli/status_command.h"
+#include "cli/tree_command.h"
 #include "cli/trim_command.h"
 #include "cli/upgrade_command.h"
 #include "cli/upgrade_node_command.h"
@@ -71,6 +72,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_fsck_command(app, action);
   add_scrub_command(app, action);
   add_snapshot_command(app, action);
+  add_tree_command(app, action);
   add_trim_command(app, action);
   add_secret_command(app, action);
   add_disk_command(app, action);

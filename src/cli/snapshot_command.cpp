@@ -5,6 +5,9 @@
 #include "base/escape.h"
 #include "base/parse.h"
 #include "cli/snapshot_diff_command.h"
+#include "cli/snapshot_receive_command.h"
+#include "cli/snapshot_send_command.h"
+#include "cli/tree_command.h"
 #include "format/snapshot_table.h"
 #include "node/control/cluster_commands.h"
 #include "node/control/control_client.h"
@@ -118,6 +121,9 @@ void add_snapshot_command(CLI::App& app, CommandAction& action) {
   destroy->add_flag("--wait", arguments->waits, "Return only when the space is free");
   add_subcommand("list", "List the snapshots and the space that they retain", run_list, " --json");
   add_snapshot_diff_command(*snapshot, action);
+  add_snapshot_restore_command(*snapshot, action);
+  add_snapshot_send_command(*snapshot, action);
+  add_snapshot_receive_command(*snapshot, action);
   CLI::App* schedule =
       add_subcommand("schedule", "Show or change the schedule of automatic snapshots", run_schedule,
                      " --hourly 24 --daily 14 --weekly 8");

@@ -5,12 +5,8 @@
 #include <fstream>
 
 #include "base/escape.h"
-#include "cli/disk_task.h"
-#include "fs/damage_report.h"
-#include "fsck/snapshot_diff.h"
-#include "node/control/control_client.h"
+#include "cli/snapshot_comparison.h"
 #include "node/control/control_protocol.h"
-#include "node/control/snapshot_commands.h"
 
 namespace rollfs {
 namespace {
@@ -30,45 +26,6 @@ struct DiffArguments {
 constexpr std::string_view kChangeSymbols = "-R+M";
 constexpr auto kChangeNames =
     std::to_array<std::string_view>({"removed", "renamed", "added", "modified"});
-
-Result<Json> request_records(const DiffArguments& arguments, RecordNumber first_record) {
-  return call_daemon(arguments.mountpoint,
-                     {{"command", kSnapshotChangesCommand},
-                      {"old_name", arguments.old_name},
-                      {"new_name", arguments.new_name},
-                      {"first_record", first_record}},
-                     kNoControlTimeout);
-}
-
-Result<> check_epochs(const Json& response, const DiffQuery& query) {
-  if (response.at("old_epoch") != query.old_snapshot ||
-      response.at("new_epoch") != query.new_snapshot) {
-    return make_error(ESTALE, "one of the snapshots was replaced during the comparison");
-  }
-  return {};
-}
-
-Result<DiffQuery> request_query(const DiffArguments& arguments) {
-  Json response = TRY(request_records(arguments, 0));
-  DiffQuery query{response.at("old_epoch"), response.at("new_epoch"), std::nullopt};
-  if (arguments.format != "text") {
-    query.backup_tool = arguments.format == "rsync" ? BackupTool::kRsync : BackupTool::kRestic;
-  }
-  std::vector<RecordNumber> records;
-  while (!response.at("records").is_null()) {
-    std::ranges::copy(response.at("records").get<std::vector<RecordNumber>>(),
-                      std::back_inserter(records));
-    if (response.at("is_complete")) {
-      query.changed_records = std::move(records);
-      return query;
-    }
-    response = TRY(request_records(arguments, records.back() + 1));
-    TRY(check_epochs(response, query));
-  }
-  fmt::print(stderr, "the list of changes since '{}' is incomplete; comparing all files\n",
-             arguments.old_name);
-  return query;
-}
 
 std::string format_path(const std::string& path, uint32_t file_type) {
   return escape_control_characters(path) + (S_ISDIR(file_type) ? "/" : "");
@@ -145,9 +102,12 @@ std::string format_path_list(const BackupPlan& plan, std::string_view format) {
   return join_paths(paths);
 }
 
-Task<Result<>> compute_diff(const DiffQuery& query, SnapshotDiff& diff, Environment environment,
-                            BlockDevice& disk) {
-  diff = CO_TRY(co_await compare_snapshots(environment.loop, disk, query));
+Task<Result<>> compute_diff(const std::string& format, SnapshotDiff& diff, EventLoop& loop,
+                            BlockDevice& disk, DiffQuery query) {
+  if (format != "text") {
+    query.backup_tool = format == "rsync" ? BackupTool::kRsync : BackupTool::kRestic;
+  }
+  diff = CO_TRY(co_await compare_snapshots(loop, disk, std::move(query)));
   co_return {};
 }
 
@@ -155,18 +115,9 @@ Result<> run_diff(const DiffArguments& arguments) {
   if (!arguments.obsolete_list_path.empty() && arguments.format != "rsync") {
     return make_error(EINVAL, "--obsolete-list needs --format rsync");
   }
-  const DiffQuery query = TRY(request_query(arguments));
-  const std::string disk_location = TRY(resolve_disk(arguments.mountpoint));
   SnapshotDiff diff;
-  const Result<> result =
-      run_disk_task(disk_location, std::bind_front(compute_diff, std::cref(query), std::ref(diff)));
-  // A destruction explains any failure, and voids a success.
-  const Json response = TRY(request_records(arguments, UINT64_MAX));
-  TRY(check_epochs(response, query));
-  if (!result && (is_damage(result.error()) || result.error().code == ESTALE)) {
-    return add_context(result.error(), "a snapshot is damaged, so make a full backup");
-  }
-  TRY(result);
+  TRY(run_comparison({arguments.mountpoint, arguments.old_name, arguments.new_name},
+                     std::bind_front(compute_diff, std::cref(arguments.format), std::ref(diff))));
   if (diff.inconsistency) {
     fmt::print(stderr,
                "compared all files, since the list of changes since '{}' is inconsistent: {}\n",
@@ -178,8 +129,9 @@ Result<> run_diff(const DiffArguments& arguments) {
   }
 
   const auto format_changes = arguments.prints_json ? format_json : format_text;
-  const std::string text = query.backup_tool ? format_path_list(diff.backup, arguments.format)
-                                             : format_changes(diff.changes);
+  const std::string text = arguments.format != "text"
+                               ? format_path_list(diff.backup, arguments.format)
+                               : format_changes(diff.changes);
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
     return make_system_error("cannot write to standard output");
   }

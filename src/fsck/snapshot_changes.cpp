@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fsck/live_volume.h"
+
 namespace rollfs {
 namespace {
 
@@ -111,6 +113,9 @@ class ChangeFinder {
     if (get_compared_fields(before) != get_compared_fields(after)) {
       changes_.modified_inodes[number] = after.mode & S_IFMT;
     }
+    if (before.is_sealed != after.is_sealed || before.seals_on_close != after.seals_on_close) {
+      changes_.sealed_inodes[number] = after.mode & S_IFMT;
+    }
     if (S_ISDIR(after.mode) && (compares_all_ || before.index_record != after.index_record)) {
       directories_.insert(number);
     }
@@ -173,14 +178,43 @@ class ChangeFinder {
   SnapshotChanges changes_;
 };
 
+Task<Result<>> compare_trees(const CheckContext& context, DiffQuery query,
+                             const ChangeVisitor& visitor) {
+  SnapshotTree old_tree(context, query.old_snapshot);
+  SnapshotTree new_tree(context, query.new_snapshot);
+  if (!query.changed_records) {
+    old_tree.tolerate_damage();
+  }
+  ChangeFinder finder(context.loop, context.superblock, old_tree, new_tree);
+  SnapshotChanges changes = CO_TRY(co_await finder.run(std::move(query.changed_records)));
+  co_return co_await visitor(context, old_tree, new_tree, std::move(changes));
+}
+
+Task<Result<>> compare_with_fallback(EventLoop& loop, DiffQuery query, const ChangeVisitor& visitor,
+                                     std::optional<Error>& inconsistency, BlockDevice& disk,
+                                     const Superblock& superblock, const View& /*view*/) {
+  const CheckContext context(loop, disk, superblock, {});
+  inconsistency.reset();
+  const Result<> result = co_await compare_trees(context, query, visitor);
+  if (result || !query.changed_records || !is_snapshot_damage(result.error())) {
+    co_return result;
+  }
+  // A listed record can be unreadable or absent although neither tree needs it.
+  query.changed_records.reset();
+  inconsistency = result.error();
+  co_return co_await compare_trees(context, std::move(query), visitor);
+}
+
 }  // namespace
 
-Task<Result<SnapshotChanges>> find_changes(EventLoop& loop, const Superblock& superblock,
-                                           const SnapshotTree& old_tree,
-                                           const SnapshotTree& new_tree,
-                                           std::optional<std::vector<RecordNumber>> records) {
-  ChangeFinder finder(loop, superblock, old_tree, new_tree);
-  co_return co_await finder.run(std::move(records));
+Task<Result<std::optional<Error>>> visit_changes(EventLoop& loop, BlockDevice& disk,
+                                                 DiffQuery query, ChangeVisitor visitor) {
+  std::optional<Error> inconsistency;
+  CO_TRY(co_await read_live_volume(
+      loop, disk,
+      std::bind_front(compare_with_fallback, std::ref(loop), std::move(query), std::cref(visitor),
+                      std::ref(inconsistency))));
+  co_return inconsistency;
 }
 
 }  // namespace rollfs

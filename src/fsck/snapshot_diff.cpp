@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "fsck/live_volume.h"
 #include "fsck/snapshot_changes.h"
 #include "fsck/stale_attributes.h"
 
@@ -257,36 +256,15 @@ class PathResolver {
   BackupPlan plan_;
 };
 
-Task<Result<SnapshotDiff>> compare_trees(const CheckContext& context, DiffQuery query) {
-  SnapshotTree old_tree(context, query.old_snapshot);
-  SnapshotTree new_tree(context, query.new_snapshot);
-  if (!query.changed_records) {
-    old_tree.tolerate_damage();
-  }
-  SnapshotChanges changes = CO_TRY(co_await find_changes(
-      context.loop, context.superblock, old_tree, new_tree, std::move(query.changed_records)));
+Task<Result<>> store_diff(std::optional<BackupTool> backup_tool, SnapshotDiff& diff,
+                          const CheckContext& context, SnapshotTree& old_tree,
+                          SnapshotTree& new_tree, SnapshotChanges changes) {
   PathResolver resolver(context.loop, old_tree, new_tree, std::move(changes));
-  SnapshotDiff diff;
   diff.changes = CO_TRY(co_await resolver.list_changes());
   diff.damaged_paths = resolver.get_damaged_paths();
-  if (query.backup_tool) {
-    diff.backup = CO_TRY(co_await resolver.plan_backup(*query.backup_tool));
+  if (backup_tool) {
+    diff.backup = CO_TRY(co_await resolver.plan_backup(*backup_tool));
   }
-  co_return diff;
-}
-
-Task<Result<>> store_diff(EventLoop& loop, DiffQuery query, SnapshotDiff& diff, BlockDevice& disk,
-                          const Superblock& superblock, const View& /*view*/) {
-  const CheckContext context(loop, disk, superblock, {});
-  Result<SnapshotDiff> result = co_await compare_trees(context, query);
-  if (result || !query.changed_records || !is_snapshot_damage(result.error())) {
-    diff = CO_TRY(std::move(result));
-    co_return {};
-  }
-  // A listed record can be unreadable or absent although neither tree needs it.
-  query.changed_records.reset();
-  diff = CO_TRY(co_await compare_trees(context, std::move(query)));
-  diff.inconsistency = result.error();
   co_return {};
 }
 
@@ -294,8 +272,8 @@ Task<Result<>> store_diff(EventLoop& loop, DiffQuery query, SnapshotDiff& diff, 
 
 Task<Result<SnapshotDiff>> compare_snapshots(EventLoop& loop, BlockDevice& disk, DiffQuery query) {
   SnapshotDiff diff;
-  CO_TRY(co_await read_live_volume(
-      loop, disk, std::bind_front(store_diff, std::ref(loop), std::move(query), std::ref(diff))));
+  const ChangeVisitor visitor = std::bind_front(store_diff, query.backup_tool, std::ref(diff));
+  diff.inconsistency = CO_TRY(co_await visit_changes(loop, disk, std::move(query), visitor));
   co_return diff;
 }
 

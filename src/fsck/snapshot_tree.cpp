@@ -58,9 +58,13 @@ Task<Result<bool>> SnapshotTree::has_directory(RecordNumber number) const {
   co_return is_linked_directory(content);
 }
 
-Task<Result<InodeFields>> SnapshotTree::read_inode(RecordNumber number) const {
+Task<Result<InodeRecord>> SnapshotTree::read_inode_record(RecordNumber number) const {
   const Metadata content = CO_TRY(co_await read_record(number));
-  co_return CO_TRY(decode_inode(content, context_.superblock)).fields;
+  co_return decode_inode(content, context_.superblock);
+}
+
+Task<Result<InodeFields>> SnapshotTree::read_inode(RecordNumber number) const {
+  co_return CO_TRY(co_await read_inode_record(number)).fields;
 }
 
 Task<Result<SnapshotDirectory>> SnapshotTree::read_directory(RecordNumber number) const {

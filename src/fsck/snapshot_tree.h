@@ -48,6 +48,7 @@ class SnapshotTree {
 
   [[nodiscard]] Epoch get_epoch() const { return snapshot_; }
   [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
+  [[nodiscard]] Task<Result<InodeRecord>> read_inode_record(RecordNumber number) const;
   [[nodiscard]] Task<Result<InodeFields>> read_inode(RecordNumber number) const;
   [[nodiscard]] Task<Result<Xattrs>> read_xattrs(RecordNumber number) const;
   // True for a linked directory. `number` need not be in use.

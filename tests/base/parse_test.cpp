@@ -42,10 +42,11 @@ TEST(ParseTest, ParsesDurations) {
   EXPECT_EQ(parse_duration("0.5s").value(), 500ms);
   EXPECT_EQ(parse_duration("5m").value(), 5min);
   EXPECT_EQ(parse_duration("1.5h").value(), 90min);
+  EXPECT_EQ(parse_duration("90d").value(), 90 * 24h);
 }
 
 TEST(ParseTest, RejectsMalformedDuration) {
-  for (const char* text : {"", "5", "s", "-1s", "0.5", "1d", "9223372037s"}) {
+  for (const char* text : {"", "5", "s", "-1s", "0.5", "1y", "9223372037s"}) {
     EXPECT_EQ(get_error_code(parse_duration(text)), EINVAL) << text;
   }
 }

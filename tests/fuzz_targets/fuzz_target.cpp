@@ -21,6 +21,7 @@ constexpr auto kFactories = std::to_array<FuzzTargetFactory>({
     {"log", make_log_target},
     {"mount_handover", make_mount_handover_target},
     {"node_handover", make_node_handover_target},
+    {"snapshot_stream", make_snapshot_stream_target},
 });
 
 }  // namespace

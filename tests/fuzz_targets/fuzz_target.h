@@ -34,6 +34,7 @@ FuzzTarget make_disk_connection_target();
 FuzzTarget make_log_target();
 FuzzTarget make_mount_handover_target();
 FuzzTarget make_node_handover_target();
+FuzzTarget make_snapshot_stream_target();
 
 // An input is the content of one section of `tags`, which is added to the handover `state`.
 FuzzTarget make_section_target(const std::shared_ptr<const Bytes>& state,

@@ -25,7 +25,8 @@ Task<Result<T>> call_service(SimulatedNode& node,
 }  // namespace
 
 Task<Result<SnapshotCreation>> create_snapshot(SimulatedNode& node, std::string name) {
-  return call_service(node, &SnapshotService::create_snapshot, std::move(name), false);
+  return call_service(node, &SnapshotService::create_snapshot, std::move(name), false,
+                      std::optional<Timestamp>());
 }
 
 Task<Result<>> destroy_snapshot(SimulatedNode& node, std::string name) {

@@ -118,8 +118,8 @@ Task<Result<>> SnapshotService::handle_request(SnapshotRequest request) {
   co_return result;
 }
 
-Task<Result<SnapshotCreation>> SnapshotService::create_snapshot(std::string name,
-                                                                bool is_scheduled) {
+Task<Result<SnapshotCreation>> SnapshotService::create_snapshot(
+    std::string name, bool is_scheduled, std::optional<Timestamp> origin_time) {
   CO_TRY(check_snapshot_name(name));
   CO_TRY(check_format());
   const TimePoint deadline = get_time() + kCreationTimeout;
@@ -129,7 +129,7 @@ Task<Result<SnapshotCreation>> SnapshotService::create_snapshot(std::string name
   for (Duration interval = kMinRetryInterval;;
        interval = std::min(2 * interval, kMaxRetryInterval)) {
     ++creation.attempt_count;
-    const Result<> result = co_await run_attempt(creation);
+    const Result<> result = co_await run_attempt(creation, origin_time);
     if (result) {
       log_info("created snapshot '{}'; changes were held for {} ms", creation.entry.name,
                creation.hold_duration / 1ms);
@@ -149,7 +149,8 @@ Task<Result<SnapshotCreation>> SnapshotService::create_snapshot(std::string name
   }
 }
 
-Task<Result<>> SnapshotService::run_attempt(SnapshotCreation& creation) {
+Task<Result<>> SnapshotService::run_attempt(SnapshotCreation& creation,
+                                            std::optional<Timestamp> origin_time) {
   SnapshotEntry& entry = creation.entry;
   const SnapshotTable old_table = CO_TRY(co_await store_.read_table());
   CO_TRY(check_new_entry(old_table, entry.name));
@@ -167,6 +168,7 @@ Task<Result<>> SnapshotService::run_attempt(SnapshotCreation& creation) {
   }
   CO_TRY(co_await exchange_.call_members({SnapshotStep::kCheckpoint, entry.epoch},
                                          get_time() + kStepTimeout));
+  entry.creation_time = origin_time.value_or(entry.creation_time);
   co_return co_await store_.update_table([&entry](SnapshotTable& table) -> Result<> {
     if (table.entries.empty() || table.entries.back().epoch != entry.epoch) {
       return make_error(kErrorCorrupt, "the table has lost snapshot {}", entry.epoch);
@@ -254,15 +256,34 @@ Task<Result<>> SnapshotService::remove_incomplete_entries() {
   co_return {};
 }
 
+Task<Result<>> SnapshotService::keep_snapshot(std::string name) {
+  TRY(check_format());
+  return store_.update_table([name = std::move(name)](SnapshotTable& table) -> Result<> {
+    if (table.find_by_name(name) == nullptr) {
+      return make_error(ENOENT, "there is no snapshot '{}'", name);
+    }
+    std::ranges::find(table.entries, name, &SnapshotEntry::name)->is_scheduled = false;
+    return {};
+  });
+}
+
 Task<Result<>> SnapshotService::destroy_snapshot(std::string name) {
+  return remove_entry(std::move(name), /*requires_scheduled=*/false);
+}
+
+Task<Result<>> SnapshotService::remove_entry(std::string name, bool requires_scheduled) {
   CO_TRY(check_snapshot_name(name));
   CO_TRY(check_format());
   const LockGuard guard =
       CO_TRY(co_await volume_.lock(LockType::kSnapshots, kSnapshotTableLock, LockMode::kExclusive));
   co_await dependencies_.prepare_destruction();
-  CO_TRY(co_await store_.update_table([&name](SnapshotTable& table) -> Result<> {
-    if (table.find_by_name(name) == nullptr) {
+  CO_TRY(co_await store_.update_table([&](SnapshotTable& table) -> Result<> {
+    const SnapshotEntry* const entry = table.find_by_name(name);
+    if (entry == nullptr) {
       return make_error(ENOENT, "there is no snapshot '{}'", name);
+    }
+    if (requires_scheduled && !entry->is_scheduled) {
+      return make_error(EBUSY, "snapshot '{}' has just been exempted from the schedule", name);
     }
     table.entries.erase(std::ranges::find(table.entries, name, &SnapshotEntry::name));
     return {};
@@ -346,7 +367,7 @@ Task<Result<>> SnapshotService::maintain_table() {
       const LockGuard guard = CO_TRY(co_await lock_creation());
       CO_TRY(co_await remove_incomplete_entries());
     } else if (!expired_names.empty()) {
-      CO_TRY(co_await destroy_snapshot(expired_names.back()));
+      CO_TRY(co_await remove_entry(expired_names.back(), /*requires_scheduled=*/true));
     } else if (!due_names.empty()) {
       CO_TRY(co_await create_snapshot(due_names.front(), /*is_scheduled=*/true));
     } else {

@@ -38,7 +38,11 @@ class SnapshotService {
   // Fails unless the volume has been converted to format 2.
   [[nodiscard]] Result<> check_format() const;
   // Returns when the snapshot is durable. Repeats failed attempts for kCreationTimeout.
-  Task<Result<SnapshotCreation>> create_snapshot(std::string name, bool is_scheduled = false);
+  // A received snapshot stores `origin_time` as its creation time.
+  Task<Result<SnapshotCreation>> create_snapshot(std::string name, bool is_scheduled = false,
+                                                 std::optional<Timestamp> origin_time = {});
+  // From now on, the schedule neither counts nor destroys the snapshot.
+  Task<Result<>> keep_snapshot(std::string name);
   // Returns when no node can read the snapshot. Its space is freed in the background.
   Task<Result<>> destroy_snapshot(std::string name);
   Task<Result<>> set_schedule(SnapshotSchedule schedule);
@@ -65,12 +69,13 @@ class SnapshotService {
   Task<Result<>> handle_request(SnapshotRequest request);
 
   // These require the guard of lock_creation().
-  Task<Result<>> run_attempt(SnapshotCreation& creation);
+  Task<Result<>> run_attempt(SnapshotCreation& creation, std::optional<Timestamp> origin_time);
   Task<Result<>> add_incomplete_entry(const SnapshotEntry& entry);
   Task<Result<>> switch_epoch(SnapshotCreation& creation, Duration prepare_duration);
   Task<> renew_holds(SnapshotRequest request);
   Task<Result<>> remove_incomplete_entries();
 
+  Task<Result<>> remove_entry(std::string name, bool requires_scheduled);
   Task<Result<>> maintain_table();
   Task<> run_maintenance();
 

@@ -20,6 +20,7 @@ Json encode_entry(const SnapshotEntry& entry) {
   return {{"name", entry.name},
           {"number", entry.epoch},
           {"creation_time", entry.creation_time.seconds},
+          {"creation_nanoseconds", entry.creation_time.nanoseconds},
           {"is_scheduled", entry.is_scheduled}};
 }
 
@@ -39,7 +40,18 @@ uint64_t sum_retained_bytes(const DeadListIndex& index) {
 
 Task<Result<>> run_create(const Json& request, Json& output, SnapshotService& snapshots) {
   const auto name = CO_TRY(get_control_argument<std::string>(request, "name"));
-  const SnapshotCreation creation = CO_TRY(co_await snapshots.create_snapshot(name));
+  std::optional<Timestamp> origin_time;
+  if (request.contains("creation_time")) {
+    const auto seconds = CO_TRY(get_control_argument<int64_t>(request, "creation_time"));
+    const auto nanoseconds =
+        CO_TRY(get_control_argument<uint32_t>(request, "creation_nanoseconds"));
+    if (nanoseconds >= std::nano::den) {
+      co_return make_error(EINVAL, "creation_nanoseconds is {}, which exceeds 1 s", nanoseconds);
+    }
+    origin_time = {seconds, nanoseconds};
+  }
+  const SnapshotCreation creation =
+      CO_TRY(co_await snapshots.create_snapshot(name, /*is_scheduled=*/false, origin_time));
   output = encode_entry(creation.entry);
   output.update({{"attempt_count", creation.attempt_count},
                  {"drain_ms", creation.drain_duration / 1ms},
@@ -58,6 +70,12 @@ Task<Result<>> run_destroy(const Json& request, Json& output, SnapshotService& s
                           "the snapshot is destroyed, but its space is not free yet");
   }
   co_return {};
+}
+
+Task<Result<>> run_keep(const Json& request, Json& output, SnapshotService& snapshots) {
+  const auto name = CO_TRY(get_control_argument<std::string>(request, "name"));
+  output = {{"name", name}};
+  co_return co_await snapshots.keep_snapshot(name);
 }
 
 Task<Result<>> run_list(const Json& /*request*/, Json& output, SnapshotService& snapshots) {
@@ -160,6 +178,7 @@ void add_snapshot_commands(ControlCommandTable& commands, Node& node) {
   };
   add_command(kSnapshotCreateCommand, run_create);
   add_command(kSnapshotDestroyCommand, run_destroy);
+  add_command(kSnapshotKeepCommand, run_keep);
   add_command(kSnapshotListCommand, run_list);
   add_command(kSnapshotChangesCommand, run_changes);
   add_command(kSnapshotScheduleCommand, run_schedule);

@@ -6,7 +6,9 @@
 
 namespace rollfs {
 
-inline constexpr std::string_view kSnapshotCreateCommand = "snapshot_create";    // Takes "name".
+// Takes "name", and optionally "creation_time" with "creation_nanoseconds".
+inline constexpr std::string_view kSnapshotCreateCommand = "snapshot_create";
+inline constexpr std::string_view kSnapshotKeepCommand = "snapshot_keep";        // Takes "name".
 inline constexpr std::string_view kSnapshotDestroyCommand = "snapshot_destroy";  // And "waits".
 inline constexpr std::string_view kSnapshotListCommand = "snapshot_list";
 // Takes "old_name", "new_name" and "first_record". Returns "old_epoch", "new_epoch", and the next
