@@ -36,6 +36,7 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 include(cmake/compiler_cache.cmake)
 include(cmake/profile.cmake)

@@ -32,10 +32,11 @@ get_directory_property(layers DIRECTORY ${source_directory} BUILDSYSTEM_TARGETS)
 list(FILTER layers INCLUDE REGEX "^rollfs_")
 list(TRANSFORM layers REPLACE ".+" "$<TARGET_FILE:\\0>")
 find_library(SODIUM_ARCHIVE libsodium.a REQUIRED)
+find_library(ZSTD_ARCHIVE libzstd.a REQUIRED)
 find_library(BLKID_LIBRARY blkid REQUIRED)
 find_library(GCC_LIBRARY libgcc_s.so.1 REQUIRED)
-target_link_libraries(portable_rollfs PRIVATE ${layers} ${SODIUM_ARCHIVE} ${BLKID_LIBRARY}
-                                              ${GCC_LIBRARY} PkgConfig::isal)
+target_link_libraries(portable_rollfs PRIVATE ${layers} ${SODIUM_ARCHIVE} ${ZSTD_ARCHIVE}
+                                              ${BLKID_LIBRARY} ${GCC_LIBRARY} PkgConfig::isal)
 # The shared libraries of the build machine refer to its own glibc.
 target_link_options(portable_rollfs PRIVATE ${sysroot_options}
                     -static-libstdc++ -static-libgcc LINKER:--allow-shlib-undefined)

@@ -7,7 +7,7 @@ set -euo pipefail
 declare -A packages_by_group=(
   [build]="binutils ccache clang-19 lld-19 cmake ninja-build pkgconf fuse3
            libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
-           libisal-dev libsodium-dev libspdlog-dev libxxhash-dev nlohmann-json3-dev jq
+           libisal-dev libsodium-dev libspdlog-dev libxxhash-dev libzstd-dev nlohmann-json3-dev jq
            libblkid-dev liburing-dev git xz-utils"
   [test]="acl attr fio gcc gcc-multilib libc6-dev liblmdb-dev python3 restic rsync"
   [lint]="clang-format-19 clang-tidy-19 python3 shellcheck"

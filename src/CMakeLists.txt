@@ -6,7 +6,7 @@ target_compile_definitions(rollfs_base PUBLIC ROLLFS_VERSION="${PROJECT_VERSION}
 add_layer(runtime rollfs_base)
 pkg_check_modules(blkid REQUIRED IMPORTED_TARGET blkid)
 add_layer(disk rollfs_runtime PkgConfig::blkid)
-add_layer(format rollfs_base)
+add_layer(format rollfs_base PkgConfig::zstd)
 add_layer(rpc rollfs_runtime)
 add_layer(membership rollfs_disk rollfs_format rollfs_rpc PARTS quarantine)
 add_layer(dlm rollfs_format rollfs_rpc)

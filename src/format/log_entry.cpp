@@ -61,7 +61,8 @@ struct DiskBlockChecksum {
 };
 static_assert(sizeof(DiskBlockChecksum) == 16);
 
-// The retained sectors follow, then the ranges, and their parity if there are any.
+// The retained sectors follow, then the hashed ranges, their parity if there are any, and embedded
+// blocks up to the end of the entry.
 struct DiskEntryExtension {
   Le16 retained_sector_count;
   Le16 hashed_range_count;
@@ -73,6 +74,13 @@ struct DiskHashedBlocks {
   Le16 block_count;
 };
 static_assert(sizeof(DiskHashedBlocks) == 10);
+
+// The data follows.
+struct DiskEmbeddedBlocks {
+  Le64 first_block;
+  Le16 block_count;
+};
+static_assert(sizeof(DiskEmbeddedBlocks) == 10);
 
 bool is_valid_update(const DiskUpdate& update, const Superblock& superblock) {
   return update.offset % superblock.sector_size == 0 &&
@@ -115,6 +123,11 @@ void append_entry_extension(Bytes& output, const LogEntry& entry) {
     }
   }
   append_bytes(output, entry.parity);
+  for (const auto& [first_block, data] : entry.embedded_blocks) {
+    append_packed(output,
+                  DiskEmbeddedBlocks{first_block, static_cast<uint16_t>(data.size() / kBlockSize)});
+    append_bytes(output, data);
+  }
 }
 
 bool read_entry_extension(ByteReader& reader, const Superblock& superblock, LogEntry& entry) {
@@ -136,6 +149,14 @@ bool read_entry_extension(ByteReader& reader, const Superblock& superblock, LogE
   }
   if (!entry.hashed_blocks.empty()) {
     append_bytes(entry.parity, reader.read_bytes(superblock.sector_size));
+  }
+  while (!reader.is_complete()) {
+    const auto range = reader.read<DiskEmbeddedBlocks>();
+    const ByteSpan data = reader.read_bytes(range.block_count * kBlockSize);
+    if (data.empty() || !superblock.is_valid_block_range(range.first_block, range.block_count)) {
+      return false;
+    }
+    entry.embedded_blocks.push_back({range.first_block, Bytes(data.begin(), data.end())});
   }
   return true;
 }
@@ -254,6 +275,9 @@ size_t get_max_entry_size(const LogEntry& entry) {
   for (const HashedBlocks& blocks : entry.hashed_blocks) {
     size += sizeof(DiskHashedBlocks) + (blocks.hashes.size() * sizeof(Le64));
   }
+  for (const EmbeddedBlocks& blocks : entry.embedded_blocks) {
+    size += sizeof(DiskEmbeddedBlocks) + blocks.data.size();
+  }
   return size;
 }
 
@@ -266,7 +290,8 @@ Bytes encode_unpadded_log_entry(const LogEntry& entry, const Superblock& superbl
     append_packed(bytes,
                   DiskBlockChecksum{blocks.first_block, blocks.block_count, blocks.checksum});
   }
-  if (!entry.retained_sectors.empty() || !entry.hashed_blocks.empty()) {
+  if (!entry.retained_sectors.empty() || !entry.hashed_blocks.empty() ||
+      !entry.embedded_blocks.empty()) {
     append_entry_extension(bytes, entry);
   }
   DiskEntryHeader header{.size = static_cast<uint32_t>(bytes.size()),

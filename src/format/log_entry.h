@@ -82,6 +82,14 @@ struct HashedBlocks {
 
 inline constexpr size_t kMaxHashedBlockCount = 1024;  // Of one entry.
 
+// A copy of new blocks that are written concurrently with the entry.
+struct EmbeddedBlocks {
+  BlockNumber first_block = 0;
+  Bytes data;  // Whole blocks.
+
+  bool operator==(const EmbeddedBlocks&) const = default;
+};
+
 // One atomic transaction.
 struct LogEntry {
   uint64_t log_id = 0;
@@ -96,6 +104,8 @@ struct LogEntry {
   std::vector<SectorUpdate> retained_sectors;  // Copies of sectors that this entry does not update.
   std::vector<HashedBlocks> hashed_blocks;
   Bytes parity;  // The XOR of all sectors of `hashed_blocks`, or empty without those.
+  // Only in a compressed entry, since release 1.3.1 would reject the ring. See log_compression.h.
+  std::vector<EmbeddedBlocks> embedded_blocks;
 
   bool operator==(const LogEntry&) const = default;
 };

@@ -794,7 +794,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void set_usable_version(ProtocolVersion version) {
     volume_.usable_version = version;
-    log_.set_protocol_version(version);
+    log_.set_protocol_version(version, has_feature(version, kLogCompressionFeature));
   }
 
   Task<Result<>> synchronize_unless_freed(InodeId id) {

@@ -74,8 +74,9 @@ Task<Result<>> verify_file_data(const CheckContext& context, std::vector<Extent>
   for (const Extent& extent : extents) {
     for (uint64_t index = 0; index < extent.checksums.size(); index += kReadBlockCount) {
       const Extent part = extent.clip_to(extent.key + index, extent.key + index + kReadBlockCount);
-      const Buffer data = CO_TRY(classify_medium_error(
+      Buffer data = CO_TRY(classify_medium_error(
           co_await context.disk.read(part.value * kBlockSize, part.length * kBlockSize)));
+      data = context.reader.restore_blocks(part.value, std::move(data));
       CO_TRY(verify_extent(context.superblock, part, data.get_span()));
     }
   }

@@ -40,8 +40,8 @@ Task<Result<>> load_log(CheckContext& context, const View& view, SlotIndex slot)
   }
   ReplayPlan plan = CO_TRY(std::move(result));
   context.reader.add_updates(std::move(plan.updates));
-  for (const DiskWrite& sector : plan.rebuilt_sectors) {
-    context.reader.add_rebuilt_sector(sector.offset, sector.data.front());
+  for (const DiskWrite& write : plan.block_restorations) {
+    context.reader.add_block_restoration(write.offset, write.data.front());
   }
   co_return {};
 }

@@ -29,15 +29,24 @@ Task<Result<Metadata>> VolumeReader::read_record(RecordNumber number) const {
   return read_sector(superblock_.get_record_offset(number));
 }
 
-Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
-  const uint64_t offset = pointer.block * kBlockSize;
-  Buffer buffer = CO_TRY(co_await read_or_zero_fill(disk_, offset, kBlockSize));
-  if (const auto sector = rebuilt_sectors_.lower_bound(offset);
-      sector != rebuilt_sectors_.end() && sector->first < offset + kBlockSize) {
-    buffer = Buffer::copy_from(buffer.get_span());
-    copy_bytes(sector->second.get_span(),
-               buffer.get_mutable_span().subspan(sector->first - offset).begin());
+Buffer VolumeReader::restore_blocks(BlockNumber first_block, Buffer data) const {
+  const uint64_t offset = first_block * kBlockSize;
+  const auto begin = block_restorations_.lower_bound(offset);
+  const auto end = block_restorations_.lower_bound(offset + data.size());
+  if (begin != end) {
+    data = Buffer::copy_from(data.get_span());
   }
+  for (auto part = begin; part != end; ++part) {
+    copy_bytes(part->second.get_span(),
+               data.get_mutable_span().subspan(part->first - offset).begin());
+  }
+  return data;
+}
+
+Task<Result<Metadata>> VolumeReader::read_block(BlockPointer pointer) const {
+  const Buffer buffer = restore_blocks(
+      pointer.block,
+      CO_TRY(co_await read_or_zero_fill(disk_, pointer.block * kBlockSize, kBlockSize)));
   Metadata metadata = CO_TRY(decode(buffer.get_span(), pointer.block * kBlockSize));
   CO_TRY(verify_block(buffer.get_span(), pointer, superblock_));
   co_return metadata;

@@ -19,10 +19,12 @@ class VolumeReader {
 
   // From now on each update replaces its sector, unless that or another one is newer.
   void add_updates(std::vector<SectorUpdate> updates);
-  // From now on `content` replaces the sector at `offset` of a block.
-  void add_rebuilt_sector(uint64_t offset, Buffer content) {
-    rebuilt_sectors_[offset] = std::move(content);
+  // From now on `content` replaces the bytes at `offset`, which are within one block.
+  void add_block_restoration(uint64_t offset, Buffer content) {
+    block_restorations_[offset] = std::move(content);
   }
+  // Returns `data`, which was read from `first_block` on, with those replacements.
+  [[nodiscard]] Buffer restore_blocks(BlockNumber first_block, Buffer data) const;
 
   [[nodiscard]] Task<Result<Metadata>> read_sector(uint64_t offset) const;
   [[nodiscard]] Task<Result<Metadata>> read_record(RecordNumber number) const;
@@ -39,8 +41,8 @@ class VolumeReader {
 
   BlockDevice& disk_;
   const Superblock& superblock_;
-  std::map<uint64_t, Metadata> updates_;        // By offset.
-  std::map<uint64_t, Buffer> rebuilt_sectors_;  // By offset.
+  std::map<uint64_t, Metadata> updates_;           // By offset.
+  std::map<uint64_t, Buffer> block_restorations_;  // By offset.
 };
 
 }  // namespace rollfs

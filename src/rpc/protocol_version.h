@@ -39,6 +39,8 @@ inline constexpr ProtocolFeature kGeneralPendingNameFeature{kProtocol14};
 inline constexpr ProtocolFeature kMappedHolesFeature{kProtocol14};
 // The value of an index lock lists the changed buckets.
 inline constexpr ProtocolFeature kBucketHistoryFeature{kProtocol14};
+// Log entries may be compressed, and may then embed their blocks.
+inline constexpr ProtocolFeature kLogCompressionFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

@@ -95,16 +95,18 @@ void detect_destroyed_homes(const std::vector<LogEntry>& entries,
 
 // An entry is known to be durable if a later one says so, or if one of its sectors has reached
 // home. The second case matters: the lock may have moved on, and its blocks may have been reused.
-// For the same reason a damaged home counts, if stored checksums would expose a torn block.
+// For the same reason a damaged home counts, if stored checksums would expose a torn block, and if
+// another node can have changed it.
 uint64_t find_durable_sequence(const std::vector<LogEntry>& entries, const HomeVersions& versions,
-                               const Superblock& superblock) {
+                               const LogLocation& log) {
   uint64_t sequence = 0;
   for (const LogEntry& entry : entries) {
     const bool has_reached_home =
         std::ranges::any_of(entry.updates, [&](const SectorUpdate& update) {
           const std::optional<uint64_t> version = versions.at(update.offset);
           return version ? *version >= update.metadata.version
-                         : entry.blocks.empty() && is_in_group(update.offset, superblock);
+                         : entry.blocks.empty() && is_in_group(update.offset, log.superblock) &&
+                               !is_exclusive_to_log(log, update.offset, update.metadata);
         });
     sequence = std::max(sequence, has_reached_home ? entry.sequence : entry.durable_sequence);
   }
@@ -138,6 +140,21 @@ void add_logged_blocks(ReplayPlan& plan, const LogEntry& entry) {
   for (const HashedBlocks& blocks : entry.hashed_blocks) {
     plan.logged_blocks.push_back({blocks.first_block, blocks.hashes.size()});
   }
+  for (const EmbeddedBlocks& blocks : entry.embedded_blocks) {
+    plan.logged_blocks.push_back({blocks.first_block, blocks.data.size() / kBlockSize});
+  }
+}
+
+// The blocks must not have been reused.
+void add_block_restorations(ReplayPlan& plan, const LogEntry& entry) {
+  for (const auto& [first_block, data] : entry.embedded_blocks) {
+    count_probe("wal.embedded_blocks_restored");
+    for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+      plan.block_restorations.push_back(
+          {(first_block * kBlockSize) + offset,
+           {Buffer::copy_from(ByteSpan(data).subspan(offset, kBlockSize))}});
+    }
+  }
 }
 
 // Fills `plan`, except its header and restorations. Removes the torn entries from `ring`.
@@ -159,16 +176,17 @@ Task<Result<>> select_updates(LogLocation log, RingContents& ring,
   CO_TRY(co_await read_home_versions(log, logged, versions));
   detect_destroyed_homes(entries, first_sequence, versions);
 
-  const uint64_t durable_sequence = find_durable_sequence(entries, versions, log.superblock);
+  const uint64_t durable_sequence = find_durable_sequence(entries, versions, log);
   for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
     if (entry->sequence > durable_sequence) {
       const bool is_intact =
-          CO_TRY(co_await verify_entry_blocks(log, *entry, plan.rebuilt_sectors));
+          CO_TRY(co_await verify_entry_blocks(log, *entry, plan.block_restorations));
       if (!is_intact) {
         report_dropped_entries(log, {entry, entries.end()});
         entries.erase(entry, entries.end());
         break;
       }
+      add_block_restorations(plan, *entry);
     }
   }
 
@@ -270,6 +288,9 @@ Task<Result<ReplayPlan>> plan_salvage(LogLocation log) {
   RingContents ring{.entries = std::move(*entries)};
   order_salvaged_entries(ring.entries, plan.header.tail_sequence);
   CO_TRY(co_await select_updates(log, ring, first_sequence, plan));
+  if (!log_id) {
+    plan.block_restorations.clear();  // The log may have been closed, and the blocks reused.
+  }
   co_return plan;
 }
 

@@ -17,7 +17,7 @@ struct ReplayPlan {
   LogHeader header;  // As stored. Its `replays` already end with this one.
   // These two precede `updates`, so that a repeated replay applies the same entries.
   std::vector<DiskWrite> ring_restorations;
-  std::vector<DiskWrite> rebuilt_sectors;  // Of new blocks, one sector each.
+  std::vector<DiskWrite> block_restorations;  // Each is one new block, or one of its sectors.
   // Sorted by offset: the last committed content of each sector that is newer than its home. Where
   // the logs of several slots update one sector, the highest version is current.
   std::vector<SectorUpdate> updates;

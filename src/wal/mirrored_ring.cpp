@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "format/log_compression.h"
 #include "format/spare_space.h"
 #include "runtime/combinators.h"
 #include "wal/metadata_device.h"
@@ -23,6 +24,20 @@ struct StoredEntry {
 };
 
 using EntriesByPosition = std::map<uint64_t, StoredEntry>;
+
+// Frees the embedded blocks that the last entry proves durable. A ring can expand to 100 MiB of
+// them.
+void drop_durable_blocks(EntriesByPosition& entries) {
+  const uint64_t last_sequence = entries.rbegin()->second.entry.durable_sequence;
+  const uint64_t dropped_sequence =
+      entries.size() > 1 ? std::next(entries.rbegin())->second.entry.durable_sequence : 0;
+  for (auto stored = entries.rbegin();
+       stored != entries.rend() && stored->second.entry.sequence > dropped_sequence; ++stored) {
+    if (stored->second.entry.sequence <= last_sequence) {
+      stored->second.entry.embedded_blocks.clear();
+    }
+  }
+}
 
 // Both copies of a ring, or of a part of it that does not wrap around.
 class RingImage {
@@ -94,8 +109,9 @@ class RingImage {
       if (get_framed_size(bytes.size(), log_.superblock) != end_position - position) {
         continue;  // A sector is missing.
       }
-      if (auto decoded = TRY(decode_log_entry(bytes, log_id, log_.superblock))) {
-        entries[position] = {std::move(decoded->entry), end_position};
+      if (auto entry = TRY(decode_stored_log_entry(bytes, log_id, log_.superblock))) {
+        entries[position] = {std::move(*entry), end_position};
+        drop_durable_blocks(entries);
       }
     }
     return entries;

@@ -8,7 +8,7 @@ namespace rollfs {
 
 Task<Result<>> apply_replay_plan(LogLocation log, ReplayPlan plan) {
   std::vector<DiskWrite> writes = std::move(plan.ring_restorations);
-  std::ranges::move(plan.rebuilt_sectors, std::back_inserter(writes));
+  std::ranges::move(plan.block_restorations, std::back_inserter(writes));
   CO_TRY(co_await write_all(log.loop, log.disk, std::move(writes)));
   // See WriteAheadLog::write_record_copy().
   const auto is_copy = [](const SectorUpdate& update) {

@@ -8,7 +8,7 @@ constexpr uint64_t kMaxDataWriteSize = 256 * kKiB;
 
 }  // namespace
 
-void StagedBlocks::add(BlockNumber first_block, const Buffer& data) {
+void StagedBlocks::add(BlockNumber first_block, const Buffer& data, bool has_checksums) {
   CHECK(data.size() % kBlockSize == 0 && data.size() <= BlockDevice::kMaxTransferSize);
   const BlockNumber end_block = first_block + (data.size() / kBlockSize);
   split_run(first_block);
@@ -19,6 +19,7 @@ void StagedBlocks::add(BlockNumber first_block, const Buffer& data) {
   }
   runs_.emplace_hint(next, first_block, Run{data});
   size_ += data.size();
+  has_checksums_ &= has_checksums;
 }
 
 void StagedBlocks::split_run(BlockNumber block) {
@@ -47,6 +48,16 @@ bool StagedBlocks::contains(BlockNumber first_block, uint64_t count) const {
     block = std::max(block, run->first + run->second.get_block_count());
   }
   return block >= first_block + count;
+}
+
+std::vector<EmbeddedBlocks> StagedBlocks::copy_blocks() const {
+  std::vector<EmbeddedBlocks> copies;
+  copies.reserve(runs_.size());
+  for (const auto& [first_block, run] : runs_) {
+    const ByteSpan data = run.data.get_span();
+    copies.push_back({first_block, Bytes(data.begin(), data.end())});
+  }
+  return copies;
 }
 
 std::vector<DiskWrite> StagedBlocks::take_writes() && {

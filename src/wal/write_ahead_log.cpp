@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "format/log_compression.h"
 #include "runtime/combinators.h"
 #include "wal/log_headers.h"
 #include "wal/log_opening.h"
@@ -18,6 +19,9 @@ constexpr size_t kMaxCheckpointWriteCount = 64;
 constexpr uint64_t kMaxEntriesInFlight = 4;
 constexpr uint64_t kMaxBulkStagedSize = 2 * kMiB;
 constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
+// Embedded blocks save a round trip and are written three times. This is 32 KiB of data with two
+// extent nodes. See journal/commit-round-trips.md.
+constexpr uint64_t kMaxEmbeddedSize = 40 * kKiB;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
 
@@ -212,8 +216,8 @@ void WriteAheadLog::set_retained(const SectorPtr& sector, bool is_retained) {
   }
 }
 
-void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data) {
-  staged_blocks_.add(first_block, data);
+void WriteAheadLog::stage_blocks(BlockNumber first_block, const Buffer& data, bool has_checksums) {
+  staged_blocks_.add(first_block, data, has_checksums);
   schedule_commit();
 }
 
@@ -396,7 +400,7 @@ bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
     const uint64_t size = get_framed_size(get_max_entry_size(entry) + update_size, superblock_);
     return head_position_ + size - header_.tail_position <= get_mirrored_ring_size(superblock_);
   };
-  if (update_size > 0 && head_position_ >= next_retention_position_) {
+  if ((update_size > 0 || needs_confirmation_) && head_position_ >= next_retention_position_) {
     for (const SectorPtr& sector : retained_sectors_) {
       if (!sector->pending_) {
         entry.retained_sectors.push_back({sector->offset_, sector->logged_});
@@ -409,6 +413,48 @@ bool WriteAheadLog::add_format_2_fields(LogEntry& entry) {
     }
   }
   return fits_ring();
+}
+
+// Nobody waits for a periodic commit. A replay takes a damaged home for proof that the blocks of
+// its entry were durable, so it leaves them alone: that must not be the case by design, as with
+// overwrite_sector(), and must be detectable otherwise.
+bool WriteAheadLog::should_embed_blocks() const {
+  const bool is_awaited =
+      commit_deadline_ == TimePoint::min() || sharing_deadline_ || is_commit_started_;
+  return allows_compression_ && header_.has_format_2() && is_awaited &&
+         staged_blocks_.get_size() > 0 && staged_blocks_.get_size() <= kMaxEmbeddedSize &&
+         staged_blocks_.has_checksums() && overwritten_sectors_.empty();
+}
+
+// The entry must take one round trip, and must not make the next one wait for a checkpoint.
+void WriteAheadLog::try_embed_blocks(LogEntry& entry) const {
+  entry.embedded_blocks = staged_blocks_.copy_blocks();
+  const size_t plain_size = get_max_entry_size(entry);
+  const uint64_t size = get_framed_size(get_max_compressed_size(plain_size), superblock_);
+  if (plain_size > kMaxCompressedContentSize || size > get_log_window_size(superblock_) ||
+      head_position_ + size - header_.tail_position > get_log_ring_size(superblock_) / 4) {
+    count_probe("wal.embedding_lacks_room");
+    entry.embedded_blocks.clear();
+  }
+}
+
+Bytes WriteAheadLog::encode_entry(const LogEntry& entry) {
+  if (!header_.has_format_2()) {
+    return encode_log_entry(entry, superblock_);
+  }
+  Bytes bytes = encode_unpadded_log_entry(entry, superblock_);
+  const uint64_t plain_size = get_framed_size(bytes.size(), superblock_);
+  const bool has_blocks = !entry.embedded_blocks.empty();
+  CHECK(allows_compression_ || !has_blocks);
+  if (has_blocks || (allows_compression_ && plain_size > superblock_.sector_size &&
+                     bytes.size() <= kMaxCompressedContentSize)) {
+    Bytes frame = compress_log_entry(bytes);
+    if (has_blocks || get_framed_size(frame.size(), superblock_) < plain_size) {
+      bytes = std::move(frame);
+      has_compressed_entry_ = true;
+    }
+  }
+  return encode_log_sectors(bytes, head_position_, header_, superblock_, location_.slot);
 }
 
 // Returns false if the entry has to wait for a checkpoint.
@@ -435,6 +481,9 @@ bool WriteAheadLog::try_seal_transaction() {
     }
   }
   updated_sectors_.clear();
+  if (should_embed_blocks()) {
+    try_embed_blocks(entry);
+  }
   std::vector<DiskWrite> block_writes = std::exchange(staged_blocks_, {}).take_writes();
   change_count_ = 0;
   if (const auto deadline = std::exchange(sharing_deadline_, std::nullopt)) {
@@ -455,10 +504,7 @@ bool WriteAheadLog::try_seal_transaction() {
 void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> block_writes) {
   const uint64_t ring_size = get_log_ring_size(superblock_);
   const uint64_t position = head_position_;
-  const Buffer encoded = Buffer::copy_from(
-      header_.has_format_2() ? encode_log_sectors(encode_unpadded_log_entry(entry, superblock_),
-                                                  position, header_, superblock_, location_.slot)
-                             : encode_log_entry(entry, superblock_));
+  const Buffer encoded = Buffer::copy_from(encode_entry(entry));
   head_entry_position_ = position;
   head_position_ += encoded.size();
   const uint64_t used_size = head_position_ - header_.tail_position;
@@ -473,7 +519,8 @@ void WriteAheadLog::append_entry(const LogEntry& entry, std::vector<DiskWrite> b
                                   .has_copy = used_size <= get_log_copy_distance(superblock_),
                                   .position = position,
                                   .entry = encoded,
-                                  .block_writes = std::move(block_writes)}));
+                                  .block_writes = std::move(block_writes),
+                                  .embeds_blocks = !entry.embedded_blocks.empty()}));
 }
 
 // Keeps the writes in flight within get_log_window_size() of the end of the completed ones.
@@ -507,13 +554,24 @@ Task<Result<>> WriteAheadLog::write_plain_entry(const SealedTransaction& transac
   co_return co_await write_all(environment_.loop, location_.disk, std::move(writes));
 }
 
-Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
-  Result<> result =
-      co_await write_all(environment_.loop, location_.disk, std::move(transaction.block_writes));
-  if (result) {
-    result = co_await (header_.has_format_2() ? write_mirrored_entry(transaction)
-                                              : write_plain_entry(transaction));
+Task<Result<>> WriteAheadLog::write_blocks_and_entry(SealedTransaction& transaction) {
+  Task<Result<>> blocks =
+      write_all(environment_.loop, location_.disk, std::move(transaction.block_writes));
+  Task<Result<>> entry =
+      header_.has_format_2() ? write_mirrored_entry(transaction) : write_plain_entry(transaction);
+  if (!transaction.embeds_blocks) {
+    CO_TRY(co_await std::move(blocks));
+    co_return co_await std::move(entry);
   }
+  count_probe("wal.blocks_embedded");
+  std::vector<Task<Result<>>> steps;
+  steps.push_back(std::move(entry));
+  steps.push_back(std::move(blocks));
+  co_return co_await run_all(environment_.loop, std::move(steps));
+}
+
+Task<> WriteAheadLog::write_transaction(SealedTransaction transaction) {
+  Result<> result = co_await write_blocks_and_entry(transaction);
   if (result) {
     // Replay stops at the first incomplete entry, so entries become durable in order.
     result = co_await wait_until_durable(transaction.sequence - 1);
@@ -692,7 +750,18 @@ Task<> WriteAheadLog::run_home_write(std::vector<SectorPtr> sectors) {
 
 Task<Result<>> WriteAheadLog::checkpoint() {
   CO_TRY(co_await commit());
+  const bool ends_compression = !allows_compression_ && has_compressed_entry_;
   CO_TRY(co_await trim_ring());
+  if (ends_compression) {
+    // For a replayer that skips compressed entries, a plain one states a tail beyond them, in case
+    // the header is lost, and repeats the retained sectors.
+    has_compressed_entry_ = false;
+    needs_confirmation_ = true;
+    next_retention_position_ = 0;
+    schedule_commit();
+    CO_TRY(co_await commit());
+    CO_TRY(co_await trim_ring());
+  }
   while (!failure_ && needs_new_format()) {
     committer_wakeup_.notify_all();
     co_await home_progress_.wait();

@@ -93,7 +93,12 @@ class WriteAheadLog {
   Task<Result<>> open();
   // Writes everything home and marks the log as empty. Nothing may change meanwhile.
   Task<Result<>> close();
-  void set_protocol_version(ProtocolVersion version) { protocol_version_ = version; }
+  // With `allows_compression`, every replayer can read compressed entries and embedded blocks.
+  // Without it, that is not needed once checkpoint() has returned.
+  void set_protocol_version(ProtocolVersion version, bool allows_compression) {
+    protocol_version_ = version;
+    allows_compression_ = allows_compression;
+  }
   // The failure of this node redirects every sector in its log. In format 2, a checkpoint starts
   // when they take half of `budget`, and commits wait for it once they take all.
   void set_redirection_budget(RedirectionBudget budget);
@@ -119,9 +124,11 @@ class WriteAheadLog {
   void set_retained(const SectorPtr& sector, bool is_retained);
   // If the sector at `offset` is retained, has the next checkpoint overwrite its damaged home.
   void rewrite_retained_sector(uint64_t offset);
-  // Writes `data` to newly allocated blocks as part of the running transaction. They are durable
-  // before its entry is written, so a replay never has to tell damaged blocks from torn ones.
-  void stage_blocks(BlockNumber first_block, const Buffer& data);
+  // Writes `data` to newly allocated blocks as part of the running transaction. Invariant: a
+  // complete entry contains its blocks, or they were durable before it was written. So a replay
+  // never has to tell damaged blocks from torn ones. With `has_checksums`, their readers verify
+  // them.
+  void stage_blocks(BlockNumber first_block, const Buffer& data, bool has_checksums);
   // True if the running transaction writes all of the blocks, so that stage_blocks() can replace
   // their data.
   [[nodiscard]] bool has_staged_blocks(BlockNumber first_block, uint64_t count) const {
@@ -193,6 +200,7 @@ class WriteAheadLog {
     uint64_t position = 0;
     Buffer entry;
     std::vector<DiskWrite> block_writes;
+    bool embeds_blocks = false;
   };
 
   [[nodiscard]] bool needs_new_format() const {
@@ -211,9 +219,13 @@ class WriteAheadLog {
 
   Task<> run_committer();
   bool add_format_2_fields(LogEntry& entry);
+  [[nodiscard]] bool should_embed_blocks() const;
+  void try_embed_blocks(LogEntry& entry) const;
+  Bytes encode_entry(const LogEntry& entry);
   bool try_seal_transaction();
   void append_entry(const LogEntry& entry, std::vector<DiskWrite> block_writes);
   Task<> write_transaction(SealedTransaction transaction);
+  Task<Result<>> write_blocks_and_entry(SealedTransaction& transaction);
   Task<Result<>> write_mirrored_entry(const SealedTransaction& transaction);
   Task<Result<>> write_plain_entry(const SealedTransaction& transaction);
   Task<Result<>> commit_and_write_home(SectorPtr sector);
@@ -241,6 +253,8 @@ class WriteAheadLog {
   std::function<void(const Error&)> handle_failure_;
   std::optional<Error> failure_;
   ProtocolVersion protocol_version_;
+  bool allows_compression_ = false;
+  bool has_compressed_entry_ = false;  // Since the last checkpoint() without compression.
 
   // The running transaction.
   IntrusiveList<Serializable> dirty_objects_;

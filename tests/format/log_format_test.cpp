@@ -1,5 +1,6 @@
 // The golden bytes and the validation of the log of format 2.
 #include "format/format_fixture.h"
+#include "format/log_compression.h"
 #include "format/log_sector.h"
 #include "support/hex.h"
 #include "support/result_matchers.h"
@@ -53,6 +54,33 @@ TEST_F(LogFormatTest, EntryMatchesGoldenBytes) {
                 .value_or(DecodedLogEntry{})
                 .entry,
             entry);
+}
+
+// The compressor may choose other bytes, so only the decoding is fixed.
+TEST_F(LogFormatTest, CompressedEntryDecodesFromGoldenBytesUnlessItIsTruncated) {
+  const LogEntry entry{.log_id = 0x11,
+                       .sequence = 0x13,
+                       .durable_sequence = 0x12,
+                       .protocol_version = {1, 4},
+                       .embedded_blocks = {{0x2000, Bytes(kBlockSize, std::byte{0x31})}}};
+  const Bytes golden = parse_hex(
+      "28b52ffd 60 420f 6d0100 f8 9da12763 42100000 8877665544332211 "
+      "110013001200010004002000010031 "
+      "061000fcf743c0870c3cb0210c");
+  EXPECT_EQ(require_value(decode_stored_log_entry(golden, entry.log_id, superblock_)), entry);
+  // This is the decoder of release 1.3.1.
+  EXPECT_FALSE(require_value(decode_log_entry(golden, entry.log_id, superblock_)));
+  for (size_t size = 0; size < golden.size(); ++size) {
+    EXPECT_FALSE(require_value(
+        decode_stored_log_entry(ByteSpan(golden).first(size), entry.log_id, superblock_)));
+  }
+}
+
+TEST_F(LogFormatTest, EntryWithEmbeddedBlocksOutsideTheGroupsIsMalformed) {
+  const LogEntry entry{.log_id = 0x11, .sequence = 1, .embedded_blocks = {{1, Bytes(kBlockSize)}}};
+  const Bytes frame = compress_log_entry(encode_unpadded_log_entry(entry, superblock_));
+  EXPECT_EQ(get_error_code(decode_stored_log_entry(frame, entry.log_id, superblock_)),
+            kErrorCorrupt);
 }
 
 TEST_F(LogFormatTest, SectorMatchesGoldenBytes) {

@@ -1,6 +1,7 @@
-// The data of a write reaches the disk before its log entry.
+// The data of a write reaches the disk within its log entry, or else before it.
 #include "base/block_hash.h"
 #include "fs/filesystem_fixture.h"
+#include "rpc/protocol_version.h"
 #include "wal/log_headers.h"
 #include "wal/mirrored_ring.h"
 
@@ -10,8 +11,8 @@ namespace {
 class CommitRoundTripTest : public FilesystemTest {
  protected:
   // The file is large enough to have an extent node.
-  void create_file(uint32_t format) {
-    start_cluster({.node_count = 2, .format = format});
+  void create_file(ProtocolVersion protocol) {
+    start_cluster({.node_count = 2, .initial_protocol = protocol});
     file_ = require_value(get_node(0).create_file("/file"));
     ASSERT_OK(get_node(0).write_data(file_, 0, generate_data(kMiB, 1)));
     cluster_->advance_clock(3s);
@@ -64,13 +65,37 @@ class CommitRoundTripTest : public FilesystemTest {
   std::string block_ = generate_data(kBlockSize, 2);
 };
 
-TEST_F(CommitRoundTripTest, WriteTakesTwoInFormat2) {
-  create_file(2);
+TEST_F(CommitRoundTripTest, WriteTakesOne) {
+  create_file(kProtocol14);
+  EXPECT_EQ(count_round_trips_per_write(), 1);
+}
+
+TEST_F(CommitRoundTripTest, WriteTakesTwoInProtocol13) {
+  create_file(kProtocol13);
   EXPECT_EQ(count_round_trips_per_write(), 2);
 }
 
+TEST_F(CommitRoundTripTest, ReplayAndCheckRestoreTheDroppedBlocksOfTheLastWrite) {
+  create_file(kProtocol14);
+  SectorFaults& faults = cluster_->get_disk().get_sector_faults();
+  faults.set_dropped_writes([&](uint64_t offset, ByteSpan /*data*/) {
+    return cluster_->get_superblock().is_valid_block_range(offset / kBlockSize, 1);
+  });
+  ASSERT_OK(get_node(0).write_data(file_, 0, block_));
+  faults.clear_faults();
+  cluster_->kill_all_nodes();
+  SimulatedProcess& tool = cluster_->get_tool_process();
+  const auto device = cluster_->get_disk().open_device(tool);
+  const FsckReport report = require_value(cluster_->get_simulator().run_task(
+      tool, check_volume(tool.get_environment(), *device, {}, /*verifies_data=*/true)));
+  EXPECT_TRUE(report.is_clean()) << report.to_string();
+  ASSERT_OK(cluster_->start_all_nodes());
+  file_ = require_value(get_node(1).open_file("/file"));
+  EXPECT_TRUE(has_content(get_node(1).read_data(file_, 0, kBlockSize), block_));
+}
+
 TEST_F(CommitRoundTripTest, ReplayAndCheckRebuildADamagedSectorOfTheLastHashedWrite) {
-  create_file(2);
+  create_file(kProtocol13);
   SectorFaults& faults = cluster_->get_disk().get_sector_faults();
   for (const uint64_t index : {0, 1}) {                   // The data, and the extent node.
     ASSERT_OK(get_node(0).write_data(file_, 0, block_));  // Fills the pool.

@@ -73,6 +73,31 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
   }
 
   // The reversion during the absence makes a second execution visible.
+  void interrupt_call(const Change& change, PendingCall<void>& call) {
+    ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
+    const bool was_durable = change.try_revert();
+    set_fault(kCaller, false);
+    ASSERT_OK(call.wait_for_result());
+    ASSERT_OK(cluster_->wait_until_stable());
+    ASSERT_NE(change.try_revert(), was_durable);
+  }
+
+  // The step count of an attempt varies, so run_interruptions() can end before it hits the commit.
+  void interrupt_at_log_write(const Change& change) {
+    const Superblock& superblock = cluster_->get_superblock();
+    const SlotIndex slot = get_node(kCaller).get_status().id.value_or(NodeId{}).slot;
+    SectorFaults& faults = cluster_->get_disk().get_sector_faults();
+    bool has_written_log = false;
+    faults.set_dropped_writes([&](uint64_t offset, ByteSpan /*data*/) {
+      has_written_log |= offset - superblock.get_log_offset(slot) < superblock.log_size;
+      return false;
+    });
+    PendingCall call(get_node(kCaller), change.start());
+    cluster_->get_simulator().run_until([&] { return has_written_log || call.is_finished(); }, 60s);
+    faults.clear_faults();
+    interrupt_call(change, call);
+  }
+
   void run_interruptions(const Change& change) {
     // The steps include background work, so one attempt can finish in fewer than the others.
     constexpr size_t kFinishedAttemptCount = 4;
@@ -86,18 +111,15 @@ class InterruptedCallTest : public FilesystemTest, public testing::WithParamInte
         ASSERT_TRUE(change.try_revert());
         continue;
       }
-      ASSERT_NO_FATAL_FAILURE(inject_fault_until_recovery(kCaller, kObserver));
-      const bool was_durable = change.try_revert();
-      set_fault(kCaller, false);
-      ASSERT_OK(call.wait_for_result());
-      ASSERT_OK(cluster_->wait_until_stable());
-      ASSERT_NE(change.try_revert(), was_durable);
+      ASSERT_NO_FATAL_FAILURE(interrupt_call(change, call));
     }
     EXPECT_GT(probes_.get_count("frontend.request_repeated"), 0);
   }
 
   void interrupt_at_every_step(const Change& change) {
-    run_interruptions(change);
+    ASSERT_NO_FATAL_FAILURE(run_interruptions(change));
+    ASSERT_TRUE(change.try_revert());  // The last attempt.
+    interrupt_at_log_write(change);
     EXPECT_GT(probes_.get_count("fs.interrupted_call_finished") +
                   probes_.get_count("fs.interrupted_call_repeated"),
               0);

@@ -1,7 +1,9 @@
 // The replay and the salvage of a log. The first record of an input is the payload of the header.
 // Each further one is an entry, whose size and checksum are corrected unless both are 0. The header
-// selects the format. In format 2, an entry of one byte damages the copies whose bits it sets.
+// selects the format. In format 2, an entry of one byte damages the copies whose bits it sets,
+// and one that exceeds a block is compressed.
 #include "base/checksum.h"
+#include "format/log_compression.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "sim_disk/simulated_disk.h"
 #include "wal/log_reader.h"
@@ -39,7 +41,10 @@ void write_mirrored_ring(SimulatedDisk& disk, const LogHeader& header, std::span
       correct_entry(entry);
       const bool is_damaged =
           entry.size() == 1 && (entry.front() >> copy_index & std::byte{1}) != std::byte{0};
-      for (const std::byte byte : encode_log_sectors(entry, position, header, kLayout, kSlot)) {
+      const bool is_compressed =
+          entry.size() > kBlockSize && entry.size() <= kMaxCompressedContentSize;
+      const Bytes stored = is_compressed ? compress_log_entry(entry) : entry;
+      for (const std::byte byte : encode_log_sectors(stored, position, header, kLayout, kSlot)) {
         ring[position++ % ring.size()] = is_damaged ? std::byte{0} : byte;
       }
     }
@@ -117,6 +122,7 @@ Bytes make_seed(uint64_t tail_position, uint64_t generation) {
       entry.retained_sectors = {{kLayout.get_slot_table_offset(0), metadata}};
       entry.hashed_blocks = {{block, {1}}};
       entry.parity.resize(kLayout.sector_size);
+      entry.embedded_blocks.resize(sequence == 1 ? 1 : 0, {block + 1, Bytes(kBlockSize)});
     }
     records.push_back(encode_unpadded_log_entry(entry, kLayout));
   }

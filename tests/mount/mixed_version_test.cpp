@@ -302,6 +302,23 @@ TEST_F(MixedVersionTest, KeepsUnwrittenStoresAcrossUpgradesAndReturns) {
   EXPECT_EQ(read_file(get_path(0, "file")), expected);
 }
 
+TEST_F(MixedVersionTest, OldNodeReplaysARingWithCompressedEntriesFromBeforeTheRollback) {
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    upgrade_node(index, new_);
+  }
+  change_version("finalize", "1.4");
+  const std::string data = generate_data(1, 4096);
+  write_file(get_path(1, "embedded"), data);
+  change_version("rollback", "1.3");
+  upgrade_node(0, old_);
+  upgrade_node(2, old_);
+  write_file(get_path(1, "ordered"), data);
+  ASSERT_TRUE(apply_node_action(1, "kill"));
+  ASSERT_TRUE(wait_for_members(0, kNodeCount - 1));
+  EXPECT_TRUE(is_same_data(read_file(get_path(0, "ordered")), data));
+  EXPECT_TRUE(is_same_data(read_file(get_path(0, "embedded")), data));
+}
+
 TEST_F(MixedVersionTest, ReplaysTheLogOfTheOtherRelease) {
   ASSERT_TRUE(apply_node_action(2, "stop"));
   remount_node(1, new_);

@@ -29,17 +29,17 @@ class LostWriteTest : public testing::Test {
     FAIL() << "no block starts with " << prefix;
   }
 
-  void expect_error_for_damaged_last_write(SimulatedNode& synchronizing_node) {
-    ASSERT_OK(writer_.write_file("/file", "old"));
+  Result<std::string> read_damaged_last_write(SimulatedNode& synchronizing_node, size_t size) {
+    TRY(writer_.write_file("/file", "old"));
     const InodeId id = writer_.open_file("/file").value();
     cluster_.advance_clock(3s);
-    ASSERT_OK(writer_.write_data(id, 0, std::string(kBlockSize, 'n')));
-    ASSERT_OK(synchronizing_node.open_file("/file"));
-    ASSERT_OK(synchronizing_node.synchronize_file(id));
+    TRY(writer_.write_data(id, 0, std::string(size, 'n')));
+    TRY(synchronizing_node.open_file("/file"));
+    TRY(synchronizing_node.synchronize_file(id));
     cluster_.kill_all_nodes();
     damage_block("nnnnnnnn");
-    ASSERT_OK(reader_.start());
-    EXPECT_EQ(get_error_code(reader_.read_file("/file")), kErrorCorrupt);
+    EXPECT_OK(reader_.start());
+    return reader_.read_file("/file");
   }
 
   SimulatedCluster cluster_{{.node_count = 2, .disk = {.size = 64 * kMiB}}};
@@ -50,11 +50,15 @@ class LostWriteTest : public testing::Test {
 };
 
 TEST_F(LostWriteTest, DamagedBlockOfTheLastFsyncedWriteGivesAnError) {
-  expect_error_for_damaged_last_write(writer_);
+  EXPECT_EQ(get_error_code(read_damaged_last_write(writer_, 64 * kKiB)), kErrorCorrupt);
+}
+
+TEST_F(LostWriteTest, DamagedBlockOfTheLastSmallWriteIsRestoredFromItsLogEntry) {
+  EXPECT_EQ(read_damaged_last_write(writer_, kBlockSize), std::string(kBlockSize, 'n'));
 }
 
 TEST_F(LostWriteTest, DamagedBlockOfAWriteThatAnotherNodeHasFsyncedGivesAnError) {
-  expect_error_for_damaged_last_write(reader_);
+  EXPECT_EQ(get_error_code(read_damaged_last_write(reader_, kBlockSize)), kErrorCorrupt);
 }
 
 TEST_F(LostWriteTest, StaleSlotTableLetsNoFileBeOverwritten) {

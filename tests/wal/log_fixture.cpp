@@ -64,7 +64,7 @@ void LogTest::update_sector(const SectorPtr& sector, std::string_view text) {
 }
 
 void LogTest::stage_block(size_t index, uint64_t value) {
-  log_->stage_blocks(get_block_number(index), make_block(value));
+  log_->stage_blocks(get_block_number(index), make_block(value), /*has_checksums=*/true);
 }
 
 Metadata LogTest::read_metadata(uint64_t offset) {

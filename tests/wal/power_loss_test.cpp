@@ -16,6 +16,8 @@ class PowerLossTest : public LogTest {
     superblock_.has_format_2 = GetParam() > 4;
   }
 
+  static bool allows_compression() { return GetParam() > 8; }
+
   // Sector 0 thus holds the number of the last operation.
   static bool updates_sector(uint64_t operation, size_t index) {
     return operation % (index + 1) == 0;
@@ -64,7 +66,7 @@ class PowerLossTest : public LogTest {
   uint64_t round_salt_ = 0;  // Distinguishes a block from that of a lost operation with its number.
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerLossTest, testing::Range<uint64_t>(1, 13));
 
 TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
   disk_.set_latency(100us, 2ms);
@@ -75,6 +77,7 @@ TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
       disk_.write_image(get_block_number(index) * kBlockSize, make_block(0).get_span());
     }
     ASSERT_OK(open_log());
+    log_->set_protocol_version({}, allows_compression());
     run_writers(Duration(generate_below(40'000'000)));
     crash_node();
     ASSERT_OK(replay());
@@ -91,6 +94,7 @@ TEST_P(PowerLossTest, ReplayYieldsAPrefixWithEveryAcknowledgedOperation) {
   }
   EXPECT_GT(probes_.get_count("wal.entry_after_gap"), 0);
   EXPECT_EQ(probes_.get_count("wal.entry_without_its_blocks"), 0);
+  EXPECT_EQ(probes_.get_count("wal.embedded_blocks_restored") > 0, allows_compression());
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ TEST_P(WriteAheadLogTest, ReplayWritesHomeWhatWasCommittedAndNothingElse) {
   update_sector(first, "old");
   ASSERT_OK(commit());
   update_sector(first, "committed");
-  log_->stage_blocks(get_block_number(0), make_block(7));
+  stage_block(0, 7);
   ASSERT_OK(commit());
   update_sector(first, "uncommitted");
   update_sector(second, "uncommitted");

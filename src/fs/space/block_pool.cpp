@@ -163,7 +163,7 @@ std::vector<Checksum> BlockPool::stage_blocks(BlockNumber first_block, const Buf
                                               bool has_checksums) {
   const std::vector<uint64_t> hashes =
       compute_block_hashes(has_checksums ? data.get_span() : ByteSpan(), superblock_);
-  log_.stage_blocks(first_block, data);
+  log_.stage_blocks(first_block, data, has_checksums);
   return to_checksums(hashes);
 }
 
