@@ -203,6 +203,21 @@ TEST_F(SpaceTest, CreateFailsOnlyWhenEveryRecordIsUsed) {
   EXPECT_OK(get_node(2).write_file("/node1", ""));
 }
 
+TEST_F(SpaceTest, CreateTakesTheSpareRecordsOfItsNodesPendingNames) {
+  for (uint64_t seed = 2; seed < 10; ++seed) {
+    start_cluster({.seed = seed, .disk = {.size = 64 * kMiB}});
+    ASSERT_OK(get_node(1).write_file("/node1", ""));
+    ASSERT_OK(get_node(2).write_file("/node2", ""));
+    size_t file_count = 0;
+    while (get_node(0).write_file(fmt::format("/{}", file_count), "")) {
+      ++file_count;
+    }
+    cluster_->advance_clock(2s);
+    EXPECT_EQ(get_error_code(get_node(0).write_file(fmt::format("/{}", file_count), "")), ENOSPC)
+        << "seed " << seed;
+  }
+}
+
 TEST_F(SpaceTest, FragmentsOfFreeSpaceAreUsable) {
   const std::array files = {require_value(get_node(0).create_file("/even")),
                             require_value(get_node(0).create_file("/odd"))};

@@ -434,7 +434,11 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
                                 std::string_view name, NewFile file, SpacePriority priority) {
   CO_TRY(check_new_file(file));
   co_await services.orphans.throttle_creation();
-  while (true) {
+  for (int shortage_count = 0;;) {
+    if (shortage_count == 1) {  // Each pending name holds a spare record.
+      ++shortage_count;
+      CO_TRY(co_await services.pending_names.insert_all_names());
+    }
     NewName locked = CO_TRY(co_await lock_new_name(
         services, parent, {name, file.mode & S_IFMT, /*is_new_file=*/true}, file));
     if (locked.entry != nullptr && file.is_exclusive) {
@@ -446,9 +450,12 @@ Task<Result<Entry>> create_file(const NamespaceServices& services, InodeId paren
       co_return co_await services.resolver.resolve_locked_entry(
           {std::move(locked.directory), std::move(locked.bucket), locked.entry});
     }
-    const std::optional<Entry> entry =
-        CO_TRY(co_await create_at_name(services, locked, file, priority));
-    if (entry) {
+    Result<std::optional<Entry>> result = co_await create_at_name(services, locked, file, priority);
+    if (!result && result.error().code == ENOSPC && services.pending_names.has_names() &&
+        ++shortage_count == 1) {
+      continue;
+    }
+    if (const std::optional<Entry> entry = CO_TRY(std::move(result))) {
       co_return *entry;
     }
   }
