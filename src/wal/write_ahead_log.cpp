@@ -1,9 +1,7 @@
 #include "wal/write_ahead_log.h"
 
-#include <cstdlib>
 #include <ranges>
 
-#include "fuse/protocol/channel.h"
 #include "base/probe.h"
 #include "format/log_compression.h"
 #include "runtime/combinators.h"
@@ -26,12 +24,6 @@ constexpr uint64_t kMaxStagedSize = 2 * kMaxBulkStagedSize;
 constexpr uint64_t kMaxEmbeddedSize = 40 * kKiB;
 // Sectors reach home this soon, so that a later downconversion usually has nothing to write.
 constexpr Duration kCheckpointInterval = 1s;
-
-// For the comparison in journal/commit-round-trips.md. Returns a size limit in bytes.
-uint64_t read_experiment_limit(const char* name, uint64_t default_limit) {
-  const char* const text = std::getenv(name);
-  return text == nullptr ? default_limit : std::strtoull(text, nullptr, 10) * kKiB;
-}
 
 using SectorIterator = std::vector<SectorPtr>::iterator;
 
@@ -430,9 +422,7 @@ bool WriteAheadLog::should_embed_blocks() const {
   const bool is_awaited =
       commit_deadline_ == TimePoint::min() || sharing_deadline_ || is_commit_started_;
   return allows_compression_ && header_.has_format_2() && is_awaited &&
-         staged_blocks_.get_size() > 0 &&
-         staged_blocks_.get_size() <=
-             read_experiment_limit("ROLLFS_EMBEDDED_KIB", kMaxEmbeddedSize) &&
+         staged_blocks_.get_size() > 0 && staged_blocks_.get_size() <= kMaxEmbeddedSize &&
          staged_blocks_.has_checksums() && overwritten_sectors_.empty();
 }
 
@@ -565,19 +555,6 @@ Task<Result<>> WriteAheadLog::write_plain_entry(const SealedTransaction& transac
 }
 
 Task<Result<>> WriteAheadLog::write_blocks_and_entry(SealedTransaction& transaction) {
-  // The writes of a data ring, in the log of an unused slot. No replay reads it, so this is unsafe.
-  BufferList copy;
-  for (const DiskWrite& write : transaction.block_writes) {
-    std::ranges::copy(write.data, std::back_inserter(copy));
-  }
-  if (!copy.empty() && get_total_size(copy) <= read_experiment_limit("ROLLFS_RING_KIB", 0)) {
-    const Bytes sectors = encode_log_sectors(concatenate_buffers(copy).get_span(),
-                                             transaction.position, header_, superblock_, 0);
-    transaction.block_writes.push_back({superblock_.get_log_offset(location_.slot + 1024) +
-                                            kBlockSize + (transaction.sequence % 6 * 320 * kKiB),
-                                        {Buffer::copy_from(sectors)}});
-    transaction.embeds_blocks = true;
-  }
   Task<Result<>> blocks =
       write_all(environment_.loop, location_.disk, std::move(transaction.block_writes));
   Task<Result<>> entry =
