@@ -76,6 +76,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [recorded-losses](recorded-losses.md): The write intent, the descendants of a lost lock's holder, and hole punches under a mapping
 - [mapped-holes](mapped-holes.md): Why the holes of a file that a failed node had mapped give `EIO`, and its written blocks do not
 - [mapped-reads](mapped-reads.md): AIO and io_uring reads into a mapping, and why other mounts cannot be covered
+- [write-back-isolation](write-back-isolation.md): Why the write-back of large mappings delayed other jobs, and what still does
 - [shared-mappings](shared-mappings.md): The replaced design of 1.1, and reads into a mapping
 - [request-scheduling](request-scheduling.md): Requests across rejoins, disk outages, signals and the memory limit
 - [interrupted-calls](interrupted-calls.md): A change that a rejoin interrupts takes effect exactly once

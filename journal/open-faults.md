@@ -85,6 +85,7 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   Each file gets a forced size update.
 - The resident size exceeds 1.4 times `cache_size` plus 64 MiB in two cases. 100,000 open orphans take 429 MiB at `256M`, and 491 MiB after a crash of the daemon.
   256 large writes that start at once take 208 MiB at `64M`, since the request memory does not depend on that option.
+- Beside the write-back of large mappings, another job's p99 is [about 50 ms](write-back-isolation.md) on a loaded machine, against a target of 25 ms.
 - Beside a flood of writes or creates, another job's p99 is [up to 8 times](job-isolation.md#results) its 0.4 ms, against a target of 5.
 - The chaos run with `SEED=4108 DURATION_S=600` [failed one of two runs](bugs/chaos_run_stalls_opens.md), with stalls of up to 55 s in `open` on healthy nodes. Not traced.
 - When `scripts/measure-scale.sh` killed 50 of 1,000 nodes of 1.2.0, a survivor stalled for 35.2 s (one run). That history has not been repeated on 1.3.0.

@@ -79,6 +79,20 @@ bool PageWatcher::check_pages(KernelInodeId inode, const std::vector<PageNumber>
   return !changes.empty();
 }
 
+Task<bool> PageWatcher::check_pages_in_steps(KernelInodeId inode, std::vector<PageNumber> numbers) {
+  constexpr size_t kStepPageCount = 512;
+  bool has_change = false;
+  for (std::span<const PageNumber> rest = numbers; !rest.empty() && files_.contains(inode);) {
+    const auto step = rest.first(std::min(rest.size(), kStepPageCount));
+    rest = rest.subspan(step.size());
+    has_change |= check_pages(inode, {step.begin(), step.end()});
+    if (!rest.empty()) {
+      co_await sleep_until(services_.loop.get_time());
+    }
+  }
+  co_return has_change;
+}
+
 // A running merge can have started before the change.
 Task<> PageWatcher::wait_for_merges(KernelInodeId inode) {
   const uint64_t count = files_.contains(inode) ? files_.at(inode).merge_count : 0;

@@ -16,6 +16,7 @@ constexpr uint64_t kMaxPollingAge = 2;  // Older pages are compared once per tic
 constexpr uint64_t kMinAge = 5;
 constexpr Duration kExcessScanInterval = 2s;
 constexpr Duration kScanTimeout = 1s;
+constexpr Duration kMaxArrivalDelay = 50ms;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr int kPollIntervalFactor = 20;  // Limits the polls to 5% of the event loop.
 
@@ -79,11 +80,12 @@ std::vector<PageWatcher::PageNumber> PageWatcher::File::list_latest_pages(FileRa
 }
 
 std::vector<PageWatcher::PageNumber> PageWatcher::File::list_pages(
-    const std::function<bool(const Page&)>& predicate) const {
+    const std::function<bool(const Page&)>& predicate, NumberRange range) const {
   std::vector<PageNumber> numbers;
-  for (const auto& [number, page] : pages) {
-    if (predicate(page)) {
-      numbers.push_back(number);
+  for (auto page = pages.lower_bound(range.first); page != pages.end() && page->first <= range.last;
+       ++page) {
+    if (predicate(page->second)) {
+      numbers.push_back(page->first);
     }
   }
   return numbers;
@@ -121,8 +123,20 @@ bool PageWatcher::has_write_back(KernelInodeId inode) const {
          });
 }
 
+// The requests of other jobs wait behind the write-backs in the kernel's queue, and reading one
+// takes a tenth of the time of its further processing. Each turn of the event loop reads some.
+Task<> PageWatcher::wait_for_arriving_write_backs() {
+  EventLoop& loop = services_.loop;
+  const TimePoint deadline = loop.get_time() + kMaxArrivalDelay;
+  for (size_t count = 1; std::exchange(count, write_backs_.size()) != write_backs_.size() &&
+                         loop.get_time() < deadline;) {
+    co_await sleep_until(loop.get_time());  // Unlike a yield, a timer resumes only after a poll.
+  }
+}
+
 Task<> PageWatcher::watch_write_backs() {
   while (!write_backs_.empty()) {
+    co_await wait_for_arriving_write_backs();
     const KernelInodeId inode = write_backs_.front().header.nodeid;
     std::vector<FileRange> ranges;
     size_t page_count = 0;
@@ -165,19 +179,27 @@ void PageWatcher::evict_pipe(const std::shared_ptr<const PagePipe>& pipe) {
     excess_pipes_.pop_front();
   }
   excess_pipes_.push_back(pipe);
+  const auto is_in_pipe = [&](const Page& page) { return page.reference.pipe == pipe; };
+  const auto is_in_oldest = [&](const Page& page) { return page.reference.pipe == oldest; };
+  const NumberRange range = get_page_numbers(pipe);
   for (auto& [inode, file] : files_) {
-    bool has_oldest_page = false;
-    for (auto& [number, page] : file.pages) {
-      page.is_excess |= page.reference.pipe == pipe;
-      has_oldest_page |= page.reference.pipe == oldest;
+    for (const PageNumber number : file.list_pages(is_in_pipe, range)) {
+      file.pages.at(number).is_excess = true;
     }
-    release_pages(inode, [&](const Page& page) {
-      return page.reference.pipe == oldest || (page.is_excess && tick_ - page.tick < kMinAge);
-    });
-    if (has_oldest_page) {
+    release_pages(
+        inode, [&](const Page& page) { return page.is_excess && tick_ - page.tick < kMinAge; },
+        range);
+    if (oldest && !file.list_pages(is_in_oldest, get_page_numbers(oldest)).empty()) {
+      release_pages(inode, is_in_oldest, get_page_numbers(oldest));
       services_.monitor.record_unwatched_page(inode);
     }
   }
+}
+
+PageWatcher::NumberRange PageWatcher::get_page_numbers(
+    const std::shared_ptr<const PagePipe>& pipe) const {
+  const auto found = pipe_numbers_.find(pipe);
+  return found == pipe_numbers_.end() ? NumberRange() : found->second;
 }
 
 // A call that has ended before the scan has also filled its pages, which their release compares.
@@ -230,6 +252,12 @@ void PageWatcher::add_pages(const Request& request, std::optional<PageReference>
     services_.monitor.record_unwatched_page(inode);
     return;
   }
+  const auto [numbers, is_new_pipe] =
+      pipe_numbers_.try_emplace(reference->pipe, NumberRange{last_number_ + 1});
+  numbers->second.last = last_number_ + count_pages(range);
+  if (is_new_pipe) {
+    std::erase_if(pipe_numbers_, [](const auto& pipe) { return pipe.first.expired(); });
+  }
   for (uint64_t offset = range.begin; offset < range.end; offset += ::getpagesize()) {
     const size_t size = std::min<uint64_t>(::getpagesize(), range.end - offset);
     file.pages[++last_number_] = {
@@ -245,9 +273,10 @@ void PageWatcher::add_pages(const Request& request, std::optional<PageReference>
 
 // Keeps those that have a change until they are merged and polled.
 void PageWatcher::release_pages(KernelInodeId inode,
-                                const std::function<bool(const Page&)>& predicate) {
+                                const std::function<bool(const Page&)>& predicate,
+                                NumberRange range) {
   File& file = files_.at(inode);
-  const std::vector<PageNumber> numbers = file.list_pages(predicate);
+  const std::vector<PageNumber> numbers = file.list_pages(predicate, range);
   check_pages(inode, numbers);
   bool has_young_page = false;
   for (const PageNumber number : numbers) {
@@ -333,11 +362,13 @@ Task<> PageWatcher::poll_pages() {
     }
     const auto start_time = std::chrono::steady_clock::now();
     bool has_polled_pages = false;
-    for (auto& [inode, file] : files_) {
-      const std::vector<PageNumber> numbers = file.list_pages(
+    for (auto file = files_.begin(); file != files_.end();) {
+      const KernelInodeId inode = file->first;
+      std::vector<PageNumber> numbers = file->second.list_pages(
           [&](const Page& page) { return is_tick || tick_ - page.tick < kMaxPollingAge; });
       has_polled_pages |= !numbers.empty();
-      check_pages(inode, numbers);
+      co_await check_pages_in_steps(inode, std::move(numbers));
+      file = files_.upper_bound(inode);
     }
     interval = std::max<Duration>(
         kMinPollInterval, (std::chrono::steady_clock::now() - start_time) * kPollIntervalFactor);
@@ -373,7 +404,7 @@ Task<Result<>> PageWatcher::prepare_request(const Request& request) {
   const bool reports_losses = opcode == FUSE_FSYNC || opcode == FUSE_LINK ||
                               opcode == FUSE_RENAME || opcode == FUSE_RENAME2;
   for (const KernelInodeId inode : inodes) {
-    if (check_pages(inode, list_file_pages(inode, reports_losses))) {
+    if (co_await check_pages_in_steps(inode, list_file_pages(inode, reports_losses))) {
       co_await wait_for_merges(inode);
     }
   }

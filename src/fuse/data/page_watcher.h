@@ -72,6 +72,12 @@ class PageWatcher {
  private:
   using PageNumber = uint64_t;  // Increases with each watched page.
 
+  // Both bounds are inclusive.
+  struct NumberRange {
+    PageNumber first = 0;
+    PageNumber last = UINT64_MAX;
+  };
+
   struct Page {
     [[nodiscard]] FileRange get_range() const { return {offset, offset + content.size()}; }
 
@@ -94,7 +100,8 @@ class PageWatcher {
     [[nodiscard]] std::vector<PageNumber> list_latest_pages(FileRange range) const;
     // In ascending order.
     [[nodiscard]] std::vector<PageNumber> list_pages(
-        const std::function<bool(const Page&)>& predicate) const;
+        const std::function<bool(const Page&)>& predicate,
+        NumberRange range = {0, UINT64_MAX}) const;
 
     std::map<PageNumber, Page> pages;
     std::map<uint64_t, PageNumber> latest_pages;  // By offset.
@@ -118,7 +125,10 @@ class PageWatcher {
   // page_watcher.cpp
   Task<> watch_write_backs();
   void add_pages(const Request& request, std::optional<PageReference>& reference);
-  void release_pages(KernelInodeId inode, const std::function<bool(const Page&)>& predicate);
+  void release_pages(KernelInodeId inode, const std::function<bool(const Page&)>& predicate,
+                     NumberRange range = {0, UINT64_MAX});
+  [[nodiscard]] NumberRange get_page_numbers(const std::shared_ptr<const PagePipe>& pipe) const;
+  Task<> wait_for_arriving_write_backs();
   void evict_pipe(const std::shared_ptr<const PagePipe>& pipe);
   Task<> release_excess_pages();
   void erase_empty_files();
@@ -136,6 +146,8 @@ class PageWatcher {
   std::vector<Change> find_changes(KernelInodeId inode, const std::vector<PageNumber>& numbers);
   // Starts a merge and returns true if one of the pages has such a change.
   bool check_pages(KernelInodeId inode, const std::vector<PageNumber>& numbers);
+  // The same, but lets the event loop serve other requests between the pages.
+  Task<bool> check_pages_in_steps(KernelInodeId inode, std::vector<PageNumber> numbers);
   // Returns when the changes that check_pages() has found are merged or reported.
   Task<> wait_for_merges(KernelInodeId inode);
   Task<> run_merges(KernelInodeId inode);
@@ -147,6 +159,8 @@ class PageWatcher {
   std::deque<Request> write_backs_;
   PageReferences references_;
   std::deque<std::weak_ptr<const PagePipe>> excess_pipes_;  // The oldest one first.
+  // The numbers of the pages in each pipe, except in those of the previous daemon.
+  std::map<std::weak_ptr<const PagePipe>, NumberRange, std::owner_less<>> pipe_numbers_;
   std::map<KernelInodeId, File> files_;
   PageNumber last_number_ = 0;
   uint64_t tick_ = 0;  // Counts the seconds without a stalled READ.
