@@ -55,7 +55,7 @@ TEST(ForkMonitorTest, DropTimeHasTheClockOfTheStartTimes) {
   const int status = run_in_child([] {
     const bool has_namespace =
         ::unshare(CLONE_NEWTIME) == 0 && std::ofstream("/proc/self/timens_offsets")
-                                             << "boottime 86400 0" << std::endl;
+                                             << "boottime 86400 0" << std::flush;
     return has_namespace ? run_in_child(check_drop_time) : kSkipStatus;
   });
   if (status == kSkipStatus) {
