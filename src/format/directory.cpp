@@ -25,7 +25,7 @@ struct DiskIndex {
   Le16 last_writer;
   Le16 writer_change_count;
   DiskHistory history;
-  std::array<std::byte, 8> reserved;
+  Le64 term;
 };
 static_assert(sizeof(DiskIndex) == 76 && offsetof(DiskIndex, history) == kIndexHistoryOffset);
 
@@ -90,6 +90,7 @@ Bytes encode_directory_index(const DirectoryIndexFields& fields, const ExtentNod
                              .last_writer = fields.last_writer,
                              .writer_change_count = fields.writer_change_count,
                              .history = encode_history(fields.history),
+                             .term = fields.term,
                          });
   append_extent_node(payload, root);
   return payload;
@@ -112,7 +113,12 @@ Result<DirectoryIndexRecord> decode_directory_index(const Metadata& metadata,
       .last_writer = encoded.last_writer,
       .writer_change_count = encoded.writer_change_count,
       .history = decode_history(encoded.history),
+      .term = encoded.term,
   };
+  if (fields.has_term() && !fields.is_shared) {
+    return make_error(kErrorCorrupt, "directory index has the term {:#x}, but is not shared",
+                      fields.term);
+  }
   if ((fields.is_shared || fields.times_record != 0) &&
       !superblock.is_valid_record(fields.times_record)) {
     return make_error(kErrorCorrupt, "directory index has the invalid times record {}",

@@ -29,7 +29,10 @@ struct DirectoryIndexFields {
   SlotIndex last_writer = 0;
   uint16_t writer_change_count = 0;  // Recent changes of `last_writer`.
   RecordHistory history;
+  // If not 0, the tallies of this term add to the times and to `subdirectory_count`.
+  uint64_t term = 0;
 
+  [[nodiscard]] bool has_term() const { return term != 0; }
   bool operator==(const DirectoryIndexFields&) const = default;
 };
 

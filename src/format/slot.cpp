@@ -24,11 +24,12 @@ struct DiskSlotEntry {
 static_assert(sizeof(DiskSlotEntry) == 16);
 
 bool is_valid_entry(const SlotEntry& entry, const Superblock& superblock) {
-  if (entry.epochs.begin > entry.epochs.end) {
+  if (entry.epochs.begin > entry.epochs.end && entry.kind != SlotEntryKind::kTally) {
     return false;
   }
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
+    case SlotEntryKind::kTally:
       return true;
     case SlotEntryKind::kQuota:
       return decode_quota_counter(entry).has_value();

@@ -18,7 +18,7 @@ struct SlotHeader {
   uint32_t entry_count = 0;               // Entries of the table that are not kEmpty.
   uint32_t initialized_sector_count = 0;  // Later sectors of the table are unwritten.
   // Of the member that has the kPendingNames entries of the table, or 0 if there are none. It can
-  // also be set for the kTruncation entries of write intents.
+  // also be set for the kTruncation entries of write intents, and is for kTally entries.
   uint64_t pending_name_incarnation = 0;
   // The sum of compute_entry_hash() over the table, which exposes a lost write of either. It is 0
   // in format 1, and until the first change after a conversion.
@@ -45,6 +45,7 @@ enum class SlotEntryKind : uint8_t {
   kQuota = 8,  // A QuotaCounter.
   // As kFreeBlocks, but the member returns them to their group without writing to them.
   kSurplusBlocks = 9,
+  kTally = 10,  // A part of a Tally, which `epochs.begin` identifies. See encode_tally().
   // The next kinds last while a snapshot is in `epochs`, and can also be in a DeadList.
   kRetainedBlocks = 16,  // `detail` freed blocks from block `number`.
   kPruneRequest = 17,    // Record `number` has a copy. The entry owns neither.
@@ -59,7 +60,7 @@ struct SlotEntry {
   SlotEntryKind kind = SlotEntryKind::kEmpty;
   uint64_t number = 0;
   uint32_t detail = 0;
-  EpochRange epochs;  // Zeros unless is_retention_kind().
+  EpochRange epochs;  // Zeros unless is_retention_kind(), or in a kTally entry.
 
   bool operator==(const SlotEntry&) const = default;
 };

@@ -54,7 +54,8 @@ class AssembledFilesystem final : public ClusterFilesystem {
         cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
         open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), options.cache_size / 8),
-        times_(volume_, dependencies.transport, inodes_, references_, directories_),
+        times_(volume_, dependencies.transport, inodes_, references_, directories_, table_,
+               dependencies.get_lease_expiry),
         budget_(volume_, options.cache_size,
                 {cache_, inodes_, references_, buckets_, directories_, snapshot_cache_}),
         write_server_(services_, dependencies.transport),
@@ -104,6 +105,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
       volume_.incarnation = volume_.view->find_member_in_slot(volume_.slot)->id.incarnation;
     }
     pending_.handle_view_change(previous_view.get());
+    terms_.handle_view_change();
     volume_.is_changing_version = false;
     adopter_.handle_view_change();
     forwarder_.handle_view_change();
@@ -121,6 +123,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     set_usable_version(std::min(volume_.view->active_version, target));
     CO_TRY(co_await (target < volume_.view->active_version ? pending_.prepare_rollback()
                                                            : pending_.insert_all_names()));
+    CO_TRY(co_await terms_.close_joined_terms());  // Includes those of failed nodes by now.
     co_return co_await log_.checkpoint();
   }
 
@@ -149,6 +152,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     times_.adopt_reported_changes();
     CO_TRY(co_await times_.publish_own_changes());
     co_await times_.stop();
+    CO_TRY(co_await terms_.stop());
     CO_TRY(co_await commit_deferred_writes());
     files_.get_deferred_writes().stop();
     references_.clear();
@@ -159,6 +163,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     }
     has_flushed_for_stop_ = true;
     co_await adopter_.stop();
+    CO_TRY(co_await terms_.stop());  // For the tallies that it has adopted.
     CO_TRY(co_await pending_.stop());
     co_await orphans_.stop(kOrphanStopTimeout);
     co_await sharing_.drain();
@@ -496,6 +501,14 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_snapshot_inode(id)) {
       return snapshot_namespace_.get_attributes(id);
     }
+    return attributes_.get_exact_attributes(id);
+  }
+
+  Task<Result<Attributes>> get_provisional_attributes(InodeId id) override {
+    if (is_snapshot_inode(id)) {
+      return get_attributes(id);
+    }
+    budget_.record_operation();
     return attributes_.get_attributes(id);
   }
 
@@ -503,8 +516,10 @@ class AssembledFilesystem final : public ClusterFilesystem {
     if (is_applied(changes.receipt)) {
       return attributes_.finish_applied_change(id);
     }
-    return scratch_.confirm_name_before(
-        id, [=, this] { return attributes_.set_attributes(id, changes); });
+    const auto change = [=, this] { return attributes_.set_attributes(id, changes); };
+    return scratch_.confirm_name_before(id, [=, this] {
+      return changes.modification_time ? terms_.run_change({id}, change) : change();
+    });
   }
 
   [[nodiscard]] bool has_format_2() const override { return volume_.has_format_2(); }
@@ -544,10 +559,14 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return make_error(parent == kRootInode ? EEXIST : EROFS);
     }
     if (is_applied(file.receipt)) {
-      return interrupted_calls_.finish_creation(file.receipt->inode, file);
+      return and_then(finish_name_change({parent}), [=, this] {
+        return interrupted_calls_.finish_creation(file.receipt->inode, file);
+      });
     }
     budget_.record_operation();
-    return create_file(services_, parent, name, std::move(file));
+    return terms_.run_change({parent}, [=, this, new_file = std::move(file)] {
+      return create_file(services_, parent, name, new_file);
+    });
   }
 
   Task<Result<Entry>> create_temporary_file(InodeId parent, NewFile file) override {
@@ -560,31 +579,36 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return make_error(EROFS);
     }
     if (is_applied(receipt)) {
-      return interrupted_calls_.finish_link(receipt->inode);
+      return and_then(finish_name_change({parent}),
+                      [=, this] { return interrupted_calls_.finish_link(receipt->inode); });
     }
     return deferred_creations_.delay_failure(
         and_then(move_to_current_epoch(services_, id), [=, this] {
-          return link_file(services_, id, parent, name, check, receipt, check_source);
+          return terms_.run_change({parent}, [=, this] {
+            return link_file(services_, id, parent, name, check, receipt, check_source);
+          });
         }));
   }
 
   Task<Result<>> unlink(InodeId parent, std::string_view name, NameCheck check,
                         ChangeReceipt* receipt) override {
     if (is_applied(receipt)) {
-      return Result<>();
+      return finish_name_change({parent});
     }
     prefetcher_.record_unlink(parent.number);
-    return unlink_file(services_, parent, name, check, receipt);
+    return terms_.run_change(
+        {parent}, [=, this] { return unlink_file(services_, parent, name, check, receipt); });
   }
 
   Task<Result<>> remove_directory(InodeId parent, std::string_view name, NameCheck check,
                                   ExpectedInodes expected, ChangeReceipt* receipt) override {
     if (is_applied(receipt)) {
-      return Result<>();
+      return finish_name_change({parent});
     }
     return and_then(check_removable(parent, name), [=, this] {
-      return deferred_creations_.delay_failure(
-          remove_empty_directory(services_, {parent, name, check, expected}, receipt));
+      return deferred_creations_.delay_failure(terms_.run_change({parent}, [=, this] {
+        return remove_empty_directory(services_, {parent, name, check, expected}, receipt);
+      }));
     });
   }
 
@@ -595,18 +619,19 @@ class AssembledFilesystem final : public ClusterFilesystem {
       return make_error(EROFS);
     }
     if (is_applied(receipt)) {
-      return Result<>();
+      return finish_name_change({source_parent, target_parent});
     }
     ParentAndName source{source_parent, source_name, std::move(checks.source),
                          std::move(expected.source), checks.whiteout};
     ParentAndName target{target_parent, target_name, std::move(checks.target),
                          std::move(expected.target)};
-    return and_then(
-        check_removable(source_parent, source_name),
-        [this, mode, receipt, from = std::move(source), to = std::move(target)]() mutable {
-          return deferred_creations_.delay_failure(
-              rename_entry(services_, std::move(from), std::move(to), mode, receipt));
-        });
+    const auto change = [=, this] {
+      return rename_entry(services_, source, target, mode, receipt);
+    };
+    return and_then(check_removable(source_parent, source_name), [=, this] {
+      return deferred_creations_.delay_failure(
+          terms_.run_change({source_parent, target_parent}, change));
+    });
   }
 
   Task<Result<SubdirectoryFreeze>> lock_subdirectories(std::set<InodeId> parents) override {
@@ -781,6 +806,11 @@ class AssembledFilesystem final : public ClusterFilesystem {
   }
 
  private:
+  // The failed incarnation may have committed the change without announcing it.
+  Task<Result<>> finish_name_change(std::array<InodeId, 2> parents) {
+    return terms_.close_terms(parents);
+  }
+
   // A file that has had the reserved name since before format 2 can lose it.
   Task<Result<>> check_removable(InodeId parent, std::string_view name) {
     if (!snapshot_namespace_.is_reserved_name(parent, name)) {
@@ -829,11 +859,12 @@ class AssembledFilesystem final : public ClusterFilesystem {
   BucketCache buckets_;
   DirectoryCache directories_{volume_, space_, inodes_, references_, buckets_};
   DirectoryTimes times_;
+  DirectoryTerms& terms_ = times_.get_terms();
   DirectorySharing sharing_{volume_, space_, directories_, times_};
   PendingNames pending_{volume_, table_, space_, inodes_, sharing_};
   ScratchPredictor scratch_{volume_, directories_, times_};
   OrphanReclaimer orphans_{volume_, table_, space_, inodes_, references_, files_, directories_};
-  SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_, quotas_};
+  SlotAdopter adopter_{volume_, table_, space_, orphans_, pending_, terms_, quotas_};
   AttributeOperations attributes_{volume_,      space_, inodes_,  files_,
                                   directories_, times_, sharing_, quotas_};
   XattrOperations xattrs_{volume_, space_, inodes_, directories_, files_.get_deferred_writes()};

@@ -38,6 +38,8 @@ struct Attributes {
   // How long the caller may cache these attributes, unless KernelCache invalidates them earlier.
   Duration max_cache_duration = Duration::max();
   bool is_empty_after_loss = false;  // Only release 1.3.0 leaves a lost offset in an empty file.
+  // The times and the link count of this busy directory can be outdated. Never cacheable.
+  bool is_provisional = false;
 
   bool operator==(const Attributes&) const = default;
 };
@@ -426,7 +428,12 @@ class Filesystem {
   // see its creation in the times of its directory.
   virtual Task<Result<>> finish_close(InodeId /*id*/) { co_return {}; }
 
+  // Unlike the attributes from other calls, the result is never provisional.
   virtual Task<Result<Attributes>> get_attributes(InodeId id) = 0;
+  // Saves the message that the times and the link count of a busy directory cost.
+  virtual Task<Result<Attributes>> get_provisional_attributes(InodeId id) {
+    return get_attributes(id);
+  }
   virtual Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes) = 0;
 
   [[nodiscard]] virtual bool has_format_2() const { return true; }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "format/directory.h"
+#include "format/directory_term.h"
 #include "format/group.h"
 #include "format/inode.h"
 #include "format/pending_names.h"
@@ -96,6 +97,7 @@ struct SlotTotals {
   boost::unordered_flat_set<std::pair<RecordNumber, uint32_t>> truncations;
   std::vector<ListedOrphan> orphans;
   std::vector<SlotEntry> retention_entries;
+  std::map<TermId, TermSummary> term_summaries;
 };
 
 // Follows the passes for a purpose other than a check.

@@ -110,6 +110,12 @@ class DirectorySalvage {
     if (!has_intact_index_) {
       add_damage("its index is inconsistent");
     }
+    if (index.fields.has_term()) {  // A repair empties the slot tables.
+      const TermId term{{number_, context_.find_inode(number_)->generation}, index.fields.term};
+      apply_term_summary(index.fields, context_.slots.term_summaries[term]);
+      contents_.fields = index.fields;
+      add_damage("it has an open term");
+    }
     if (index.fields.times_record == 0) {
       co_return {};
     }

@@ -146,6 +146,14 @@ class NamespaceWalk {
     }
     CO_TRY(co_await run_all(context_.loop, std::move(tasks), kMaxConcurrentBucketCount));
     add_pending_names(directory);
+    if (index.fields.has_term()) {
+      const auto found = context_.slots.term_summaries.find({directory.id, index.fields.term});
+      if (found == context_.slots.term_summaries.end()) {
+        co_return make_error(kErrorCorrupt, "no slot has a tally of its term {:#x}",
+                             index.fields.term);
+      }
+      apply_term_summary(index.fields, found->second);
+    }
     if (directory.subdirectory_count != index.fields.subdirectory_count) {
       context_.add_problem("directory {}: it has {} subdirectories, but its index counts {}",
                            number, directory.subdirectory_count, index.fields.subdirectory_count);

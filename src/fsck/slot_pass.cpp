@@ -50,6 +50,7 @@ void add_slot_entry(CheckContext& context, SlotIndex slot, const SlotEntry& entr
   switch (entry.kind) {
     case SlotEntryKind::kEmpty:
     case SlotEntryKind::kWriteTarget:
+    case SlotEntryKind::kTally:
       break;
     case SlotEntryKind::kFreeBlocks:
     case SlotEntryKind::kSurplusBlocks:
@@ -96,6 +97,22 @@ Task<Result<>> read_pending_names(CheckContext& context, const SlotHeader& heade
   co_return {};
 }
 
+Result<> add_tallies(CheckContext& context, const SlotHeader& header,
+                     std::span<const SlotEntry> entries) {
+  const std::vector<DecodedTally> tallies = decode_tallies(entries);
+  for (const DecodedTally& decoded : tallies) {
+    context.slots.term_summaries[decoded.id].add_changes(decoded.tally.summary);
+  }
+  if (tallies.size() * kEntriesPerTally != entries.size()) {
+    return make_error(kErrorCorrupt, "{} entries form only {} tallies", entries.size(),
+                      tallies.size());
+  }
+  if (!tallies.empty() && header.pending_name_incarnation == 0) {
+    return make_error(kErrorCorrupt, "the header does not announce the {} tallies", tallies.size());
+  }
+  return {};
+}
+
 Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
   const Superblock& superblock = context.superblock;
   const Metadata header_sector =
@@ -109,6 +126,7 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
                                                              header.initialized_sector_count));
   TableSummary summary;
   std::set<RecordNumber> extensions;
+  std::vector<SlotEntry> tally_entries;
   for (size_t index = 0; index < sectors.size(); ++index) {
     const Metadata sector = CO_TRY(std::move(sectors[index]));
     const std::vector<SlotEntry> entries = CO_TRY(decode_slot_sector(sector, superblock));
@@ -119,13 +137,15 @@ Task<Result<>> check_slot(CheckContext& context, SlotIndex slot) {
         sectors.push_back(co_await context.reader.read_record(entry.number));
       } else if (entry.kind == SlotEntryKind::kPendingNames) {
         CO_TRY(co_await read_pending_names(context, header, entry.number));
+      } else if (entry.kind == SlotEntryKind::kTally) {
+        tally_entries.push_back(entry);
       }
     }
   }
   if (const Result<> result = summary.check_header(header); !result) {
     context.add_problem("slot {}: {}", slot, result.error().message);
   }
-  co_return {};
+  co_return add_tallies(context, header, tally_entries);
 }
 
 }  // namespace

@@ -41,6 +41,8 @@ inline constexpr ProtocolFeature kMappedHolesFeature{kProtocol14};
 inline constexpr ProtocolFeature kBucketHistoryFeature{kProtocol14};
 // Log entries may be compressed, and may then embed their blocks.
 inline constexpr ProtocolFeature kLogCompressionFeature{kProtocol14};
+// Terms of busy directories: their field in the index, kTally entries and Channel::kDirectoryTerm.
+inline constexpr ProtocolFeature kDirectoryTermFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

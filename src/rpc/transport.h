@@ -18,7 +18,8 @@ enum class Channel : uint8_t {
   kGrowth = 4,
   kOpenFile = 5,
   kScratchTimes = 6,
-  kSnapshot = 7  // Only with disk format 2.
+  kSnapshot = 7,  // Only with disk format 2.
+  kDirectoryTerm = 8
 };
 
 // Between two members, each message is delivered once and in order, across reconnections, for as

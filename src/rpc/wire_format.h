@@ -83,7 +83,7 @@ struct MessageHeader {
 };
 static_assert(sizeof(MessageHeader) == 5);
 
-inline constexpr size_t kChannelCount = static_cast<size_t>(Channel::kSnapshot) + 1;
+inline constexpr size_t kChannelCount = static_cast<size_t>(Channel::kDirectoryTerm) + 1;
 // Applies after the handshake.
 inline constexpr size_t kMaxPeerFrameSize =
     sizeof(BatchHeader) + sizeof(MessageHeader) + Transport::kMaxMessageSize;

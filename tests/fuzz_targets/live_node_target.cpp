@@ -96,6 +96,7 @@ FuzzTarget make_live_node_target() {
        make_seed(Channel::kOpenFile, list_open_file_samples(live.file), encode_open_file_message),
        make_seed(Channel::kScratchTimes, list_scratch_times_samples(), encode),
        make_seed(Channel::kSnapshot, list_snapshot_samples(), encode_snapshot_message),
+       make_seed(Channel::kDirectoryTerm, list_term_samples(kRootInode), encode_term_message),
        make_seed(Channel::kGrowth, list_growth_samples(), encode_growth_message)}};
   for (const MembershipMessage& message : list_membership_samples(view)) {
     if (std::holds_alternative<JoinRequest>(message) ||

@@ -101,6 +101,19 @@ std::vector<SnapshotMessage> list_snapshot_samples() {
   return samples;
 }
 
+std::vector<TermMessage> list_term_samples(InodeId directory) {
+  std::vector<TermMessage> samples;
+  for (uint8_t kind = 0; kind <= static_cast<uint8_t>(TermMessageKind::kRefusal); ++kind) {
+    samples.push_back({kSampleVersion,
+                       static_cast<TermMessageKind>(kind),
+                       1,
+                       2,
+                       {directory, make_term({0, 1}, 3)},
+                       {{4, {5, -1, {6, 7}}}}});
+  }
+  return samples;
+}
+
 Bytes encode_sample(const ForwardingMessage& message) {
   return std::visit(
       [&](const auto& body) { return encode_forwarding_message(message.version, body); },

@@ -4,6 +4,7 @@
 #include "dlm/lock_codec.h"
 #include "file_locks/file_lock_codec.h"
 #include "fs/directory/scratch_time_exchange.h"
+#include "fs/directory/term_message.h"
 #include "fs/forwarding/forwarding_codec.h"
 #include "fs/open_files/open_file_codec.h"
 #include "fs/snapshot/snapshot_message.h"
@@ -24,6 +25,7 @@ std::vector<OpenFileMessage> list_open_file_samples(InodeId file);
 std::vector<ScratchTimesMessage> list_scratch_times_samples();
 std::vector<GrowthMessage> list_growth_samples();
 std::vector<SnapshotMessage> list_snapshot_samples();
+std::vector<TermMessage> list_term_samples(InodeId directory);
 
 Bytes encode_sample(const MembershipMessage& message);
 Bytes encode_sample(const LockMessage& message);

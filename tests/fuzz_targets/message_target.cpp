@@ -60,6 +60,8 @@ FuzzTarget make_message_target() {
       make_round_trip_target(list_growth_samples(), decode_growth_message, encode_growth_message),
       make_round_trip_target(list_snapshot_samples(), decode_snapshot_message,
                              encode_snapshot_message),
+      make_round_trip_target(list_term_samples(kRootInode), decode_term_message,
+                             encode_term_message),
       make_round_trip_target(list_scratch_times_samples(), decode_scratch_times, encode),
       make_round_trip_target(std::vector<ClaimMessage>{{1, 2, 3, 1, {{4, 5}, {16, 1}}}},
                              decode_claim_message, encode_claim_message),

@@ -108,7 +108,7 @@ TEST_F(LostWriteTest, LockValueExposesAStaleBucket) {
     ASSERT_OK(cluster_.get_node(index % 2).write_file(fmt::format("/{}", index), ""));
   }
   std::map<uint64_t, Bytes> stale_sectors;
-  cluster_.advance_clock(3s);
+  cluster_.advance_clock(8s);  // Ends the term, whose close evicts the cached buckets.
   for (RecordNumber number = 1; superblock_.is_valid_record(number); ++number) {
     const uint64_t offset = superblock_.get_record_offset(number);
     stale_sectors[offset] = disk_.read_image(offset, superblock_.sector_size);

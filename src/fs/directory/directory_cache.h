@@ -1,6 +1,7 @@
 // The directories whose kDirectoryIndex lock this node holds, and access to their buckets.
 #pragma once
 
+#include "fs/directory/announcement.h"
 #include "fs/directory/bucket_cache.h"
 #include "fs/inode/reference_table.h"
 #include "fs/policy/lock_hold_policy.h"
@@ -15,6 +16,7 @@ class Directory : public Serializable {
 
   [[nodiscard]] InodeId get_id() const { return id_; }
   [[nodiscard]] const DirectoryIndexFields& get_fields() const { return fields_; }
+  [[nodiscard]] uint64_t get_index_version() const { return sector_->get_content().version; }
   // As those of Inode. The first precedes each change of `buckets`.
   DirectoryIndexFields& modify_fields();
   DirectoryIndexFields& modify_unversioned_fields();
@@ -29,6 +31,8 @@ class Directory : public Serializable {
   DirectoryTimesRecord times;
   SectorPtr times_sector;
   WaitQueue times_lock_progress;  // Notified when that lock is lost, and when a conversion ends.
+  TermSummary term_summary;       // The newest one that this node knows.
+  bool is_rate_sampled = false;   // Since the index lock came from another writer.
   TimePoint next_writer_check = TimePoint::min();  // For the end of sharing.
   bool has_persistent_candidate = false;           // The last one of ScratchPredictor.
   uint8_t name_lock_count = 0;                     // See NameExclusion.
@@ -61,7 +65,8 @@ class Directory : public Serializable {
 struct LockedDirectory {
   LockGuard guard;
   std::shared_ptr<Directory> directory;
-  LockGuard times_guard;  // Set by DirectoryTimes.
+  LockGuard times_guard;                               // Set by DirectoryTimes.
+  mutable std::shared_ptr<Announcement> announcement;  // Set by a change in a term.
 
   Directory* operator->() const { return directory.get(); }
   Directory& operator*() const { return *directory; }

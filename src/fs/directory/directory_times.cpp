@@ -27,12 +27,14 @@ Timestamp add_nanosecond(Timestamp time) {
 }  // namespace
 
 DirectoryTimes::DirectoryTimes(Volume& volume, Transport& transport, InodeCache& inodes,
-                               ReferenceTable& references, DirectoryCache& directories)
+                               ReferenceTable& references, DirectoryCache& directories,
+                               SlotTable& table, std::function<TimePoint()> get_lease_expiry)
     : volume_(volume),
       inodes_(inodes),
       references_(references),
       directories_(directories),
       exchange_(volume, transport),
+      terms_(volume, transport, table, directories, exchange_, std::move(get_lease_expiry)),
       start_time_(volume.get_loop().get_time()),
       publications_(volume.get_loop()),
       idle_publisher_(volume.get_loop()) {
@@ -158,14 +160,21 @@ Timestamp DirectoryTimes::choose_change_time(const Directory& directory) {
   }
   // The clocks of the previous writers may be ahead.
   const std::shared_ptr<Inode> inode = inodes_.find(directory.get_id().number);
-  const Timestamp previous_time =
-      std::max({get_shared_times(directory).modification_time, directory.get_fields().change_time,
-                inode ? inode->get_fields().change_time : Timestamp()});
+  const Timestamp previous_time = std::max(
+      {get_shared_times(directory).modification_time, directory.get_fields().change_time,
+       directory.term_summary.latest_time, inode ? inode->get_fields().change_time : Timestamp()});
   return std::max(now, add_nanosecond(previous_time));
 }
 
 Task<Result<>> DirectoryTimes::lock_for_persistent_change(LockedDirectory& directory) {
+  if (directory->get_fields().has_term()) {
+    co_return terms_.join_term(directory);
+  }
   CO_TRY(co_await lock_for_reading(directory));
+  if (directory.times_guard && directory.times_guard.get_granted_mode() != LockMode::kExclusive &&
+      terms_.sample_change_rate(*directory)) {
+    terms_.start_opening(directory->get_id());
+  }
   if (!directory.is_exclusive()) {
     CO_TRY(co_await lock_record_unless_reached(directory, choose_change_time(*directory)));
   }
@@ -209,16 +218,24 @@ Task<Result<>> DirectoryTimes::convert_unless_overtaken(LockedDirectory& directo
 }
 
 std::optional<Timestamp> DirectoryTimes::record_change(const LockedDirectory& directory,
-                                                       bool is_scratch_file) {
-  if (directory.is_exclusive()) {
-    update_index(directory);
-  } else if (!is_scratch_file && directory.times_guard) {
+                                                       bool is_scratch_file,
+                                                       int subdirectory_delta) {
+  const bool has_term = directory->get_fields().has_term();
+  CHECK(subdirectory_delta == 0 || (!is_scratch_file && (has_term || directory.is_exclusive())));
+  if (directory.is_exclusive() && !has_term) {
+    update_index(directory, subdirectory_delta);
+  } else if (directory.is_exclusive()) {
+    directory->invalidate_bucket_values();
+  }
+  if (!is_scratch_file && has_term) {
+    terms_.record_change(directory, choose_change_time(*directory), subdirectory_delta);
+  } else if (!is_scratch_file && !directory.is_exclusive() && directory.times_guard) {
     update_record(directory, choose_change_time(*directory));
   }
   if (!is_scratch_file) {
     volume_.log.start_commit();
   }
-  if (directory.is_exclusive() || !is_scratch_file) {
+  if (!is_scratch_file || (directory.is_exclusive() && !has_term)) {
     return std::nullopt;
   }
   const Timestamp time = choose_change_time(*directory);
@@ -234,10 +251,11 @@ bool DirectoryTimes::knows_scratch_writers() const {
   return volume_.get_loop().get_time() - start_time_ > 3 * kIdlePeriod;
 }
 
-void DirectoryTimes::update_index(const LockedDirectory& directory) {
+void DirectoryTimes::update_index(const LockedDirectory& directory, int subdirectory_delta) {
   const Timestamp time = choose_change_time(*directory);
   DirectoryIndexFields& fields = directory->modify_fields();
   fields.modification_time = fields.change_time = time;
+  fields.subdirectory_count += subdirectory_delta;
   directory->invalidate_bucket_values();
   directory->stable_since = volume_.get_loop().get_time();
 }
@@ -252,7 +270,8 @@ void DirectoryTimes::update_record(const LockedDirectory& directory, Timestamp t
 }
 
 Task<Result<>> DirectoryTimes::publish_time(InodeId id, Timestamp time) {
-  const Result<> result = co_await publish_time_under_lock(id, time, LockMode::kProtectedRead);
+  const Result<> result = co_await terms_.run_change(
+      {id}, [=, this] { return publish_time_under_lock(id, time, LockMode::kProtectedRead); });
   co_return !result && result.error().code == ESTALE ? Result<>() : result;
 }
 
@@ -264,6 +283,9 @@ Task<Result<>> DirectoryTimes::publish_time_under_lock(InodeId id, Timestamp tim
   if (time <= index.change_time ||
       (!index.is_shared && index.modification_time != index.change_time)) {
     co_return {};
+  }
+  if (index.has_term()) {
+    co_return co_await publish_time_in_term(directory, time);
   }
   if (!index.is_shared && !directory.is_exclusive()) {
     directory = {};
@@ -286,6 +308,15 @@ Task<Result<>> DirectoryTimes::publish_time_under_lock(InodeId id, Timestamp tim
   }
   volume_.log.start_commit();
   co_return {};
+}
+
+Task<Result<>> DirectoryTimes::publish_time_in_term(const LockedDirectory& directory,
+                                                    Timestamp time) {
+  CO_TRY(terms_.join_term(directory));
+  CO_TRY(co_await directories_.get_space().wait_for_admission(SpacePriority::kUnversioned));
+  terms_.record_change(directory, time, /*subdirectory_delta=*/0);
+  volume_.log.start_commit();
+  co_return co_await wait_until_visible(directory);
 }
 
 void DirectoryTimes::start_publication(InodeId id, Timestamp time) {

@@ -1,12 +1,12 @@
 // The modification time of directories. That of a shared one is in its times record, which readers
 // cache under the kDirectoryTimes lock, and which a persistent change updates before it returns.
-// Only the changes of scratch files bypass the lock. See journal/directory-times.md.
+// The changes of scratch files bypass the lock, and so do all changes during a term
+// (DirectoryTerms). See journal/directory-times.md.
 #pragma once
 
 #include <set>
 
-#include "fs/directory/directory_cache.h"
-#include "fs/directory/scratch_time_exchange.h"
+#include "fs/directory/directory_terms.h"
 
 namespace rollfs {
 
@@ -17,25 +17,34 @@ class DirectoryTimes : private LockHooks {
   static constexpr Duration kMaxCacheDuration = 900ms - (2 * ScratchTimeExchange::kBatchDelay);
 
   DirectoryTimes(Volume& volume, Transport& transport, InodeCache& inodes,
-                 ReferenceTable& references, DirectoryCache& directories);
+                 ReferenceTable& references, DirectoryCache& directories, SlotTable& table,
+                 std::function<TimePoint()> get_lease_expiry);
+
+  DirectoryTerms& get_terms() { return terms_; }
 
   // Makes the times current. Follows the kInode locks in the lock order.
   Task<Result<>> lock_for_reading(LockedDirectory& directory);
   // The same, but returns false instead of waiting.
   bool try_lock_for_reading(LockedDirectory& directory) const;
   // Returns the time of the last change under a bucket lock, or zero if the directory is not
-  // shared. Requires lock_for_reading().
+  // shared. Requires lock_for_reading(). Omits the changes of a term.
   Timestamp report_shared_time(const Directory& directory);
   // The times record of a shared directory, merged with the changes of scratch files.
   DirectoryTimesRecord get_shared_times(const Directory& directory);
 
   // Call it under the locks of all buckets and inodes that the operation changes, so that a node
-  // that sees the new time cannot see the old entries.
+  // that sees the new time cannot see the old entries. Can fail with kErrorTermBusy.
   Task<Result<>> lock_for_persistent_change(LockedDirectory& directory);
   // Belongs to the step that changes an entry. A persistent change starts its commit. That of a
   // scratch file needs no lock_for_persistent_change(), and returns the time if other nodes may see
-  // it late.
-  std::optional<Timestamp> record_change(const LockedDirectory& directory, bool is_scratch_file);
+  // it late. A `subdirectory_delta` requires a term or the index lock in EX.
+  std::optional<Timestamp> record_change(const LockedDirectory& directory, bool is_scratch_file,
+                                         int subdirectory_delta = 0);
+  // Follows the commit of a change, and precedes the release of its locks. Returns when every node
+  // sees the time of a persistent change.
+  static Task<Result<>> wait_until_visible(const LockedDirectory& directory) {
+    return directory.announcement ? wait_for_announcement(directory.announcement) : Result<>();
+  }
   // False if no node has recently used a scratch file in the shared `directory`.
   bool may_have_scratch_files(const Directory& directory);
   // False until this node can have heard of the scratch files in all directories.
@@ -64,9 +73,10 @@ class DirectoryTimes : private LockHooks {
   Task<Result<>> lock_record_unless_reached(LockedDirectory& directory, Timestamp time);
   Task<Result<>> convert_unless_overtaken(LockedDirectory& directory);
   Timestamp choose_change_time(const Directory& directory);
-  void update_index(const LockedDirectory& directory);
+  void update_index(const LockedDirectory& directory, int subdirectory_delta);
   void update_record(const LockedDirectory& directory, Timestamp time);
   Task<Result<>> publish_time_under_lock(InodeId id, Timestamp time, LockMode index_mode);
+  Task<Result<>> publish_time_in_term(const LockedDirectory& directory, Timestamp time);
   void start_publication(InodeId id, Timestamp time);
   Task<> run_publication(InodeId id, Timestamp time);
   Task<> run_idle_publisher();
@@ -76,6 +86,7 @@ class DirectoryTimes : private LockHooks {
   ReferenceTable& references_;
   DirectoryCache& directories_;
   ScratchTimeExchange exchange_;
+  DirectoryTerms terms_;
   TimePoint start_time_;
   std::set<RecordNumber> publishing_directories_;
   TaskScope publications_;

@@ -70,7 +70,8 @@ bool NameExclusion::check_name(Directory& directory, uint64_t hash, LockMode mod
 
 void NameExclusion::record_name_lock(Directory& directory) {
   const Volume& volume = names_->volume_;
-  if (!names_->sharing_.has_scratch_files(directory) && !volume.view->has_unreachable_node() &&
+  if (!directory.get_fields().has_term() && !names_->sharing_.has_scratch_files(directory) &&
+      !volume.view->has_unreachable_node() &&
       apply_hint(volume, ++directory.name_lock_count >= kMaxNameLockCount)) {
     directory.name_lock_count = 0;
     volume.locks.prefetch(make_directory_lock_name(directory), LockMode::kProtectedRead);

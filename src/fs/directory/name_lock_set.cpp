@@ -188,7 +188,6 @@ void NameLockSet::record_directory_change() {
   ++directory_change_count_;
 }
 
-// Subdirectories change the link count in the index of a parent, which needs its lock in EX.
 Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool moves_directory) {
   std::set<InodeId> ids;
   for (LockedName& name : names) {
@@ -201,9 +200,14 @@ Task<Result<>> NameLockSet::lock_directories(std::span<LockedName> names, bool m
     }
   }
   for (const InodeId id : ids) {
+    const bool is_removed = std::ranges::any_of(names, [id](const LockedName& name) {
+      return name.removed_directory != nullptr && name.entry->inode == id;
+    });
+    DirectorySharing& sharing = services_.sharing;
     LockedDirectory directory =
-        CO_TRY(co_await (moves_directory ? services_.directories.lock(id, LockMode::kExclusive)
-                                         : services_.sharing.lock_for_update(id)));
+        CO_TRY(co_await (is_removed        ? services_.directories.lock(id, LockMode::kExclusive)
+                         : moves_directory ? sharing.lock_for_subdirectory_update(id)
+                                           : sharing.lock_for_update(id)));
     guards_.directories[id.number] = std::move(directory);
   }
   co_return {};

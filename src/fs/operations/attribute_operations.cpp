@@ -7,6 +7,8 @@
 namespace rollfs {
 namespace {
 
+constexpr size_t kMaxProvisionalCount = 65'536;
+
 // `cached` is null if this node has no Inode of `id`.
 Attributes make_file_attributes(InodeId id, const InodeFields& fields, const Inode* cached) {
   // A marked file must not look sparse: `tar --sparse` would take its failed read for a hole.
@@ -62,11 +64,57 @@ Attributes AttributeOperations::make_attributes(const Inode& inode, const Direct
 Attributes AttributeOperations::report_attributes(const LockedFile& file) {
   const Directory* directory = file.directory.directory.get();
   Attributes attributes = make_attributes(*file.inode, directory);
-  if (directory != nullptr && directory->get_fields().is_shared) {
-    apply_shared_time(attributes, directory->get_fields(), times_.report_shared_time(*directory));
+  if (directory == nullptr) {
+    return attributes;
+  }
+  const DirectoryIndexFields& index = directory->get_fields();
+  if (index.is_shared) {
+    const Timestamp time = std::max(index.change_time, times_.report_shared_time(*directory));
+    apply_shared_time(attributes, index, directory->term_summary.get_modification_time(time));
     attributes.max_cache_duration = DirectoryTimes::kMaxCacheDuration;
   }
+  if (index.has_term()) {
+    attributes.link_count += index.is_removed ? 0 : directory->term_summary.subdirectory_delta;
+    attributes.is_provisional = true;
+    if (provisional_directories_.size() >= kMaxProvisionalCount) {
+      provisional_directories_.erase(provisional_directories_.begin());
+    }
+    provisional_directories_.insert(index.directory);
+  }
+  // The kernel stores a timeout before the attributes, so a concurrent stat could take the
+  // provisional ones for valid.
+  if (index.has_term() || provisional_directories_.erase(index.directory) > 0) {
+    attributes.max_cache_duration = 0s;
+  }
   return attributes;
+}
+
+Task<Result<Attributes>> AttributeOperations::get_exact_attributes(InodeId id) {
+  return and_then(get_attributes(id),
+                  [this](const Attributes& attributes) -> Task<Result<Attributes>> {
+                    if (attributes.is_provisional) {
+                      return query_and_report(attributes.id);
+                    }
+                    return attributes;
+                  });
+}
+
+Task<Result<Attributes>> AttributeOperations::query_and_report(InodeId id) {
+  DirectoryTerms& terms = times_.get_terms();
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    LockedFile file{CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead))};
+    const bool has_term = file.directory->get_fields().has_term();
+    if (const Result<> result =
+            has_term ? co_await terms.refresh_summary(file.directory) : Result<>();
+        result) {
+      file.inode = CO_TRY(co_await inodes_.lock(id, LockMode::kProtectedRead));
+      Attributes attributes = CO_TRY(co_await lock_times_and_report(std::move(file)));
+      attributes.is_provisional = false;
+      co_return attributes;
+    }
+    file = {};
+    CO_TRY(co_await terms.wait_for_retry(retry_count));
+  }
 }
 
 Task<Result<AttributeOperations::LockedFile>> AttributeOperations::lock_file(InodeId id,

@@ -24,7 +24,9 @@ class AttributeOperations {
         sharing_(sharing),
         quotas_(quotas) {}
 
+  // The result can be provisional.
   Task<Result<Attributes>> get_attributes(InodeId id);
+  Task<Result<Attributes>> get_exact_attributes(InodeId id);
   Task<Result<Attributes>> set_attributes(InodeId id, AttributeChanges changes);
   // Replaces set_attributes() if an earlier incarnation has committed the change.
   Task<Result<Attributes>> finish_applied_change(InodeId id);
@@ -44,6 +46,7 @@ class AttributeOperations {
   Task<Result<Attributes>> read_under_lock(InodeId id);
   Task<Result<Attributes>> lock_and_report(InodeId id);
   Task<Result<Attributes>> lock_times_and_report(LockedFile file);
+  Task<Result<Attributes>> query_and_report(InodeId id);
   // Requires DirectoryTimes::lock_for_reading() for a directory.
   Attributes report_attributes(const LockedFile& file);
   // Reserves the charge of `inode` for the owners that `changes` gives it.
@@ -60,6 +63,7 @@ class AttributeOperations {
   DirectoryTimes& times_;
   DirectorySharing& sharing_;
   QuotaManager& quotas_;
+  std::set<RecordNumber> provisional_directories_;  // Their last report was in a term.
 };
 
 }  // namespace rollfs

@@ -23,7 +23,6 @@ struct NewName : LockedEntry {
   std::optional<NameProposal> proposal;
 };
 
-// A subdirectory changes the link count in the index, which needs its lock in EX.
 Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId parent,
                                     NameProposal proposal, const NewFile& file) {
   const std::string_view name = proposal.name;
@@ -32,7 +31,7 @@ Task<Result<NewName>> lock_new_name(const NamespaceServices& services, InodeId p
   for (uint32_t retry_count = 0;; ++retry_count) {
     locked.unlock();
     locked.directory = CO_TRY(co_await (
-        S_ISDIR(file.mode) ? services.directories.lock(parent, LockMode::kExclusive)
+        S_ISDIR(file.mode) ? services.sharing.lock_for_subdirectory_update(parent)
                            : services.sharing.lock_for_update(parent, file.is_opened_for_update)));
     if (locked.directory->get_fields().is_removed) {
       co_return make_error(ENOENT);
@@ -88,7 +87,8 @@ std::optional<Timestamp> insert_name(const NamespaceServices& services, NewName&
     new_name.bucket->put(std::move(entry));
     services.sharing.score_change(new_name.directory, *new_name.bucket, new_name.hash);
   }
-  return services.times.record_change(new_name.directory, new_name.is_scratch_file);
+  return services.times.record_change(new_name.directory, new_name.is_scratch_file,
+                                      inode.is_directory() ? 1 : 0);
 }
 
 // Locks the bucket that lists the file `name` in EX. A pending name moves there first.
@@ -251,7 +251,6 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
     fields.parent = parent;
     services.directories.create(id, std::move(prepared.index_record),
                                 std::move(prepared.bucket_record), fields.change_time);
-    ++new_name.directory->modify_fields().subdirectory_count;
   } else {
     fields.last_parent = parent.number;
   }
@@ -268,13 +267,15 @@ Task<Result<std::optional<Entry>>> create_at_name(const NamespaceServices& servi
                                    insert_name(services, new_name, *inode));
   pass_first_reference(services, id, std::move(prepared.open_guard));
   reservation = {};
-  const bool defers_commit = file.may_defer_commit && S_ISREG(file.mode);
+  const bool defers_commit =
+      file.may_defer_commit && S_ISREG(file.mode) && !new_name.directory.announcement;
   if (defers_commit) {
     services.deferred_creations.start_commit(*inode);
   } else {
     CO_TRY(co_await (new_name.proposal
                          ? services.pending_names.commit_change(parent, /*is_removal=*/false)
                          : services.volume.log.commit()));
+    CO_TRY(co_await DirectoryTimes::wait_until_visible(new_name.directory));
   }
   co_return Entry{.attributes = AttributeOperations::make_attributes(
                       *inode, is_directory ? services.directories.find(id.number).get() : nullptr),
@@ -342,6 +343,7 @@ Task<Result<std::optional<Entry>>> try_link_file(const NamespaceServices& servic
   insert_name(services, new_name, *inode);
   reservation = {};
   CO_TRY(co_await services.volume.log.commit());
+  CO_TRY(co_await DirectoryTimes::wait_until_visible(new_name.directory));
   reference.pass_to_caller();
   co_return Entry{.attributes = AttributeOperations::make_attributes(*inode, nullptr)};
 }
@@ -391,6 +393,7 @@ Task<Result<bool>> unlink_locked_name(const NamespaceServices& services, LockedE
   CO_TRY(co_await (locked.pending_entry
                        ? services.pending_names.commit_change(parent, /*is_removal=*/true)
                        : services.volume.log.commit()));
+  CO_TRY(co_await DirectoryTimes::wait_until_visible(locked.directory));
   co_return true;
 }
 

@@ -34,9 +34,8 @@ Task<Result<ProjectChange>> prepare_move(const NamespaceServices& services,
 // Makes `name` refer to `inode`, or to nothing if that is null.
 void assign_name(const NamespaceServices& services, const LockedName& name, Inode* inode) {
   const LockedDirectory& parent = *name.directory;
-  if (name.is_directory()) {
-    --parent->modify_fields().subdirectory_count;
-  }
+  const int subdirectory_delta =
+      (inode != nullptr && inode->is_directory() ? 1 : 0) - (name.is_directory() ? 1 : 0);
   if (name.is_pending) {
     CHECK(inode == nullptr);
     services.pending_names.remove(*parent, name.hash);
@@ -53,12 +52,11 @@ void assign_name(const NamespaceServices& services, const LockedName& name, Inod
     }
     if (inode->is_directory()) {
       fields.parent = name.parent;
-      ++parent->modify_fields().subdirectory_count;
     } else {
       fields.last_parent = name.parent.number;
     }
   }
-  services.times.record_change(parent, /*is_scratch_file=*/false);
+  services.times.record_change(parent, /*is_scratch_file=*/false, subdirectory_delta);
   if (!name.is_pending && !name.proposal) {
     services.sharing.score_change(parent, **name.bucket, name.hash);
   }
@@ -146,6 +144,7 @@ Task<Result<bool>> try_remove_directory(const NamespaceServices& services,
   drop_old_link(services, name);
   reservation = {};
   CO_TRY(co_await services.volume.log.commit());
+  CO_TRY(co_await DirectoryTimes::wait_until_visible(*name.directory));
   co_return true;
 }
 
@@ -257,6 +256,9 @@ Task<Result<bool>> try_rename_entry(const NamespaceServices& services, const Par
   }
   // The guards keep local calls from seeing a rename that a crash would undo.
   CO_TRY(co_await services.volume.log.commit());
+  for (const LockedName& name : names) {
+    CO_TRY(co_await DirectoryTimes::wait_until_visible(*name.directory));
+  }
   // Where nodes publish files, the next name in this bucket is probably that of another node.
   if (!to.entry && !to.proposal && !reuses_bucket) {
     services.buckets.release(std::move(*to.bucket));

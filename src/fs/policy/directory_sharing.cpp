@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "fs/directory/maintainer_election.h"
 #include "fs/policy/hint.h"
 #include "runtime/combinators.h"
 #include "runtime/continuation.h"
@@ -23,6 +24,7 @@ constexpr Duration kIdleDuration = 1s;
 
 // These double with each retry of an operation, so that it cannot starve.
 constexpr Duration kMinIndexTimeout = 5ms;
+constexpr Duration kMinSubdirectoryTimeout = 50ms;
 constexpr Duration kMinYieldDelay = 3ms;
 constexpr uint32_t kMaxBackoffExponent = 20;
 
@@ -57,15 +59,6 @@ void DirectorySharing::start_task(InodeId id, Task<Result<>> task) {
   tasks_.spawn(run_maintenance_task(volume_.background_gate, id, std::move(task)));
 }
 
-// All writers of a directory notice the need for maintenance at about the same time, and each EX
-// grant of the index lock stalls them all. So all but one fail here with EAGAIN.
-Task<Result<LockGuard>> DirectorySharing::elect_maintainer(InodeId id) {
-  LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kDirectoryMaintenance, id.number,
-                                                 LockMode::kExclusive, LockQueueing::kTry));
-  volume_.locks.release_when_idle(make_lock_name(LockType::kDirectoryMaintenance, id.number));
-  co_return guard;
-}
-
 Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id,
                                                                 bool may_be_scratch_file) {
   if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
@@ -79,6 +72,41 @@ Task<Result<LockedDirectory>> DirectorySharing::lock_for_update(InodeId id,
                     }
                     return lock_unless_shared(id, may_be_scratch_file);
                   });
+}
+
+// The EX request is withdrawn from time to time, because a term may have begun.
+Task<Result<LockedDirectory>> DirectorySharing::lock_for_subdirectory_update(InodeId id) {
+  if (!has_feature(volume_.view->active_version, kDirectoryTermFeature)) {
+    co_return co_await directories_.lock(id, LockMode::kExclusive);
+  }
+  for (uint32_t retry_count = 0;; ++retry_count) {
+    if (const std::shared_ptr<Directory> cached = directories_.find(id.number);
+        cached ? cached->get_fields().has_term() : times_.get_terms().has_joined_term(id)) {
+      LockedDirectory directory = CO_TRY(co_await directories_.lock(id, LockMode::kProtectedRead));
+      if (directory->get_fields().has_term()) {
+        co_return directory;
+      }
+    }
+    Result<LockedDirectory> locked = co_await directories_.lock(
+        id, LockMode::kExclusive, apply_backoff(kMinSubdirectoryTimeout, retry_count));
+    if (locked) {
+      CO_TRY(co_await record_subdirectory_writer(*locked));
+    }
+    if (locked || locked.error().code != ETIMEDOUT) {
+      co_return locked;
+    }
+  }
+}
+
+// Sharing helps these changes only as the precondition of a term, so it needs the rate of one.
+Task<Result<>> DirectorySharing::record_subdirectory_writer(const LockedDirectory& directory) {
+  const DirectoryIndexFields& fields = directory->get_fields();
+  if (fields.is_shared || fields.is_removed || std::exchange(directory->is_rate_sampled, true) ||
+      !times_.get_terms().sample_change_rate(*directory)) {
+    co_return {};
+  }
+  const Result<> result = co_await start_sharing(directory);
+  co_return !result && result.error().code == ENOSPC ? Result<>() : result;
 }
 
 Task<Result<LockedDirectory>> DirectorySharing::lock_unless_shared(InodeId id,
@@ -254,7 +282,8 @@ void DirectorySharing::check_writers(Directory& directory) {
 }
 
 bool DirectorySharing::has_single_writer(const Directory& directory) const {
-  return directory.get_fields().is_shared && times_.knows_scratch_writers() &&
+  return directory.get_fields().is_shared && !directory.get_fields().has_term() &&
+         times_.knows_scratch_writers() &&
          apply_hint(volume_, volume_.get_timestamp().seconds -
                                      times_.get_shared_times(directory).writer_change_time.seconds >
                                  kSingleWriterSeconds);
@@ -262,14 +291,14 @@ bool DirectorySharing::has_single_writer(const Directory& directory) const {
 
 // Only the last writer can tell without comparing clocks.
 bool DirectorySharing::is_idle(const Directory& directory) const {
-  return directory.get_fields().is_shared && !times_.may_have_scratch_files(directory) &&
-         directory.times.last_writer == volume_.slot &&
+  return directory.get_fields().is_shared && !directory.get_fields().has_term() &&
+         !times_.may_have_scratch_files(directory) && directory.times.last_writer == volume_.slot &&
          !last_change_times_.contains(directory.get_id());
 }
 
 // A lost node keeps the index lock until its recovery, and all users would queue behind the EX.
 Task<Result<>> DirectorySharing::end_pointless_sharing(InodeId id) {
-  const LockGuard election = CO_TRY(co_await elect_maintainer(id));
+  const LockGuard election = CO_TRY(co_await elect_maintainer(volume_, id));
   LockedDirectory directory = CO_TRY(co_await splitter_.lock_for_maintenance(id));
   CO_TRY(co_await times_.lock_for_reading(directory));
   if (has_single_writer(*directory) || is_idle(*directory)) {
@@ -286,7 +315,9 @@ Task<> DirectorySharing::run_idle_checks() {
       continue;
     }
     std::erase_if(last_change_times_, [&](const auto& entry) {
-      const bool is_due = loop.get_time() > entry.second + kIdleDuration;
+      const std::shared_ptr<Directory> directory = directories_.find(entry.first.number);
+      const bool is_due = loop.get_time() > entry.second + kIdleDuration &&
+                          !(directory && directory->get_fields().has_term());
       if (is_due && !volume_.view->has_unreachable_node()) {
         start_task(entry.first, end_sharing_if_idle(entry.first));
       }
@@ -316,6 +347,9 @@ Task<Result<>> DirectorySharing::end_sharing(LockedDirectory& directory) {
   if (!directory->get_fields().is_shared) {
     co_return {};
   }
+  if (directory->get_fields().has_term()) {
+    co_return make_error(kErrorTermBusy);
+  }
   CO_TRY(co_await times_.lock_for_reading(directory));
   CO_TRY(co_await space_.wait_for_record_change());
   const Timestamp shared_time = times_.report_shared_time(*directory);
@@ -337,7 +371,7 @@ void DirectorySharing::start_early_split(const Directory& directory,
 }
 
 Task<Result<>> DirectorySharing::split_wide_buckets(InodeId id, uint32_t max_width) {
-  const LockGuard election = CO_TRY(co_await elect_maintainer(id));
+  const LockGuard election = CO_TRY(co_await elect_maintainer(volume_, id));
   co_return co_await splitter_.split_wide_buckets(id, max_width);
 }
 

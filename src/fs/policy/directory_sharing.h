@@ -16,6 +16,8 @@ class DirectorySharing {
   // Locks a directory to add or remove names of files: in PR if it is shared, otherwise in EX.
   // With `may_be_scratch_file`, sharing starts sooner and splits no bucket.
   Task<Result<LockedDirectory>> lock_for_update(InodeId id, bool may_be_scratch_file = false);
+  // The same for the names of subdirectories: in PR only during a term.
+  Task<Result<LockedDirectory>> lock_for_subdirectory_update(InodeId id);
   // Returns no bucket if the wait for it delays another node's request for the index lock. The
   // operation then releases its locks, and starts again with a higher `retry_count`.
   Task<Result<LockedBucket>> lock_bucket_or_yield(const LockedDirectory& directory,
@@ -36,14 +38,14 @@ class DirectorySharing {
 
   // Starts to end sharing if it has become pointless. Requires DirectoryTimes::lock_for_reading().
   void check_writers(Directory& directory);
-  // Moves the timestamps back into the index. Requires the index lock in EX.
+  // Moves the timestamps back into the index. Requires the index lock in EX. Fails with
+  // kErrorTermBusy during a term.
   Task<Result<>> end_sharing(LockedDirectory& directory);
 
   // Returns when the background work has finished.
   Task<> drain();
 
  private:
-  Task<Result<LockGuard>> elect_maintainer(InodeId id);
   Task<Result<LockedDirectory>> lock_unless_shared(InodeId id, bool may_be_scratch_file);
   Task<Result<LockedBucket>> acquire_or_yield(const LockedDirectory& directory, uint64_t name_hash,
                                               uint32_t retry_count,
@@ -51,6 +53,7 @@ class DirectorySharing {
   void score_wait(const LockedDirectory& directory, const LockedBucket& bucket, uint64_t name_hash,
                   Duration wait_time);
   Task<Result<>> record_writer(const LockedDirectory& directory, bool may_be_scratch_file);
+  Task<Result<>> record_subdirectory_writer(const LockedDirectory& directory);
   Task<Result<>> start_sharing(const LockedDirectory& directory);
   [[nodiscard]] bool has_single_writer(const Directory& directory) const;
   [[nodiscard]] bool is_idle(const Directory& directory) const;

@@ -40,6 +40,7 @@ Task<Result<>> SnapshotParticipant::drain_changes(SnapshotRequest request) {
 Task<Result<>> SnapshotParticipant::store_cached_changes() {
   co_await volume_.kernel_cache.flush_stores();  // Those pages have no space for a copy.
   CO_TRY(co_await services_.pending_names.insert_all_names());
+  CO_TRY(co_await services_.times.get_terms().close_joined_terms());
   CO_TRY(co_await services_.times.publish_own_changes());
   co_return co_await services_.files.get_deferred_writes().commit_all_files();
 }
@@ -73,8 +74,8 @@ Result<> SnapshotParticipant::enter_epoch(SnapshotRequest request) {
     return make_error(EAGAIN, "it has view {} instead of {}", volume_.view->epoch,
                       request.view_epoch);
   }
-  if (services_.pending_names.has_names()) {
-    return make_error(EAGAIN, "it has adopted the pending names of a failed node");
+  if (services_.pending_names.has_names() || services_.times.get_terms().has_tallies()) {
+    return make_error(EAGAIN, "it has adopted the pending names or tallies of a failed node");
   }
   count_probe("fs.snapshot_epoch_entered");
   SnapshotSet snapshots = volume_.snapshots;

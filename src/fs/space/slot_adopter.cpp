@@ -34,12 +34,13 @@ Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
 
 SlotAdopter::SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space,
                          OrphanReclaimer& orphans, PendingNames& pending_names,
-                         QuotaManager& quotas)
+                         DirectoryTerms& terms, QuotaManager& quotas)
     : volume_(volume),
       table_(table),
       space_(space),
       orphans_(orphans),
       pending_names_(pending_names),
+      terms_(terms),
       quotas_(quotas),
       tasks_(volume.get_loop()) {
   volume.set_hooks(LockType::kSlot, *this);
@@ -68,6 +69,8 @@ Task<Result<>> SlotAdopter::start() {
     take_entry(position);
   }
   quotas_.start();
+  CO_TRY(co_await terms_.adopt_tallies(table_));
+  terms_.start(pending_names_.get_adoption_barrier());
   CO_TRY(co_await pending_names_.adopt_names(table_));
   extender_.start();
   tasks_.spawn(run());
@@ -171,6 +174,9 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   SlotTable source(volume_, slot);
   Result<> result = co_await source.load();
   source.serialize_all();
+  if (result) {
+    result = co_await terms_.adopt_tallies(source);
+  }
   if (result) {
     result = co_await pending_names_.adopt_names(source);
   }

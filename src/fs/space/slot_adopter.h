@@ -10,7 +10,7 @@ namespace rollfs {
 class SlotAdopter : private LockHooks {
  public:
   SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space, OrphanReclaimer& orphans,
-              PendingNames& pending_names, QuotaManager& quotas);
+              PendingNames& pending_names, DirectoryTerms& terms, QuotaManager& quotas);
 
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
@@ -44,6 +44,7 @@ class SlotAdopter : private LockHooks {
   SpaceManager& space_;
   OrphanReclaimer& orphans_;
   PendingNames& pending_names_;
+  DirectoryTerms& terms_;
   QuotaManager& quotas_;
   TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;

@@ -55,6 +55,7 @@ Task<Result<>> SlotTable::load() {
   for (const TablePosition position : list_positions()) {
     summary.add_entry(get_entry(position));
     orphan_count_ += get_entry(position).kind == SlotEntryKind::kOrphan ? 1 : 0;
+    tally_entry_count_ += get_entry(position).kind == SlotEntryKind::kTally ? 1 : 0;
   }
   checksum_ = summary.checksum;
   if (const Result<> result = summary.check_header(header_); !result) {
@@ -229,6 +230,8 @@ void SlotTable::replace(TablePosition position, const SlotEntry& entry) {
   const SlotEntry previous = std::exchange(sector.entries[position % entries_per_sector_], entry);
   orphan_count_ += entry.kind == SlotEntryKind::kOrphan ? 1 : 0;
   orphan_count_ -= previous.kind == SlotEntryKind::kOrphan ? 1 : 0;
+  tally_entry_count_ += entry.kind == SlotEntryKind::kTally ? 1 : 0;
+  tally_entry_count_ -= previous.kind == SlotEntryKind::kTally ? 1 : 0;
   checksum_ += compute_entry_hash(entry) - compute_entry_hash(previous);
   volume_.log.mark_dirty(sector);
   volume_.log.mark_dirty(*this);
@@ -326,7 +329,8 @@ void SlotTable::erase_write_intent(TablePosition position) {
 
 void SlotTable::update_barrier_incarnation() {
   const uint64_t incarnation =
-      has_pending_names_ || write_intent_count_ > 0 ? volume_.incarnation : 0;
+      has_pending_names_ || write_intent_count_ > 0 || tally_entry_count_ > 0 ? volume_.incarnation
+                                                                              : 0;
   if (header_.pending_name_incarnation != incarnation) {
     modify_header().pending_name_incarnation = incarnation;
   }

@@ -43,6 +43,8 @@ class SlotTable : private Serializable {
   // Returns nothing if the entry could delay other changes.
   std::optional<TablePosition> insert_write_intent(InodeId id);
   void erase_write_intent(TablePosition position);
+  // Follows each insertion or removal of kTally entries.
+  void update_barrier_incarnation();
 
   // True if the orphans approach the part of the capacity at which operations have to wait.
   [[nodiscard]] bool needs_extension() const;
@@ -85,7 +87,6 @@ class SlotTable : private Serializable {
   };
 
   void serialize() override;
-  void update_barrier_incarnation();
   [[nodiscard]] bool is_usage_at_home();
   [[nodiscard]] size_t get_max_sector_count() const;
   void add_sector(SectorPtr sector, std::vector<SlotEntry> entries);
@@ -116,6 +117,7 @@ class SlotTable : private Serializable {
       moved_positions_;  // From removed extensions to `sectors_`.
   size_t orphan_count_ = 0;
   size_t write_intent_count_ = 0;
+  size_t tally_entry_count_ = 0;
   bool has_pending_names_ = false;
   uint64_t checksum_ = 0;  // Also in format 1, whose header does not store it.
   WaitQueue extension_demand_;

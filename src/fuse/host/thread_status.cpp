@@ -216,6 +216,11 @@ bool is_reading_attributes(uint32_t thread_id) {
   return call && std::ranges::find(kNumbers, call->number) != kNumbers.end();
 }
 
+// The stack of a thread that has not blocked yet is empty, or has frames of this call only.
+bool is_checking_permissions(uint32_t thread_id) {
+  return read_thread_file(thread_id, "stack").find(" fuse_permission") != std::string::npos;
+}
+
 CallPhase read_call_phase(uint32_t thread_id) {
   const std::optional<BlockedSystemCall> call = read_blocked_system_call(thread_id);
   return call ? parse_call_phase(read_thread_file(thread_id, "stack"),

@@ -86,6 +86,10 @@ CallPhase read_call_phase(uint32_t thread_id);
 // `stack` has the format of /proc/TID/stack. `is_creating_open` is true for an open with O_CREAT.
 CallPhase parse_call_phase(std::string_view stack, bool is_creating_open);
 
+// True if the stack of the sender of a GETATTR shows that the kernel needs the attributes only for
+// a permission check. The event loop may call it like try_read_blocked_system_call().
+bool is_checking_permissions(uint32_t thread_id);
+
 // True if the thread has exited, or its stack shows a sleep outside any SETATTR and LINK. The
 // event loop must not call it.
 bool is_outside_attribute_change(uint32_t thread_id);

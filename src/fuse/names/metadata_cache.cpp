@@ -467,6 +467,12 @@ Task<> KernelMetadataCache::revoke_attributes(InodeId id) {
 Task<> KernelMetadataCache::revoke_name(InodeId id, std::function<bool()> is_changing_directories) {
   const KernelInodeId inode = table_.find_inode(id);
   name_revoker_.record_remote_removal(inode);
+  // During a term, the removal of a subdirectory does not revoke the entries of its parent.
+  if (const KernelInode& state = table_.get_inode(inode); state.is_directory) {
+    for (const Name* name : state.names) {
+      EntryCachePolicy::record_remote_change(get_usage(name->parent), loop_.get_time());
+    }
+  }
   if (!name_revoker_.has_cached_names(inode, NameBacking::kInode)) {
     co_return;
   }

@@ -52,7 +52,7 @@ Task<> AccessTimeUpdater::update_if_outdated(InodeId id, KernelInodeId inode) {
   if (!updating_files_.insert(id).second) {
     co_return;
   }
-  if (const Result<Attributes> file = co_await filesystem_.get_attributes(id);
+  if (const Result<Attributes> file = co_await filesystem_.get_provisional_attributes(id);
       file && file->link_count > 0 && is_access_time_outdated(*file, loop_.get_wall_time())) {
     std::ignore = co_await filesystem_.set_attributes(
         id, {.access_time = CurrentTime{}, .keeps_change_time = true});

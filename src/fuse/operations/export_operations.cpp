@@ -37,7 +37,7 @@ Task<Result<Reply>> Operations::lookup_parent(Request& request) {
 // The kernel resolves the handle of a cached inode without a LOOKUP.
 Task<Result<>> Operations::check_handle(const Request& request) {
   const InodeId id = CO_TRY(resolve_inode(request.header.nodeid));
-  const Attributes file = CO_TRY(co_await filesystem_.get_attributes(id));
+  const Attributes file = CO_TRY(co_await filesystem_.get_provisional_attributes(id));
   if (file.link_count == 0 && table_.get_inode(request.header.nodeid).open_count == 0 &&
       co_await call_on_worker(workers_,
                               std::bind_front(is_opening_by_handle, request.header.pid))) {

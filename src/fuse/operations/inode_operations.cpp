@@ -116,10 +116,23 @@ Task<Result<Reply>> Operations::get_attributes(Request& request) {
   return creation != nullptr ? confirm_creation(request, *creation) : read_attributes(request);
 }
 
+// Each path through a busy directory sends a GETATTR, and must not depend on the server of its
+// term.
+Task<Result<Attributes>> Operations::fetch_attributes(const Request& request, InodeId id) {
+  return and_then(filesystem_.get_provisional_attributes(id),
+                  [this, &request, id](const Attributes& attributes) -> Task<Result<Attributes>> {
+                    if (!attributes.is_provisional || request.worker_job ||
+                        is_checking_permissions(request.header.pid)) {
+                      return attributes;
+                    }
+                    return filesystem_.get_attributes(id);
+                  });
+}
+
 Task<Result<Reply>> Operations::read_attributes(Request& request) {
   const InodeId id = TRY(resolve_inode(request.header.nodeid));
   const Attributes* pushed = permissions_.find_pushed_attributes(request);
-  return and_then(pushed != nullptr ? Result<Attributes>(*pushed) : filesystem_.get_attributes(id),
+  return and_then(pushed != nullptr ? Result<Attributes>(*pushed) : fetch_attributes(request, id),
                   [this, &request, inode = request.header.nodeid](Attributes attributes) {
                     // tar opens no empty file, and so would get no error. A writer needs the size.
                     if (attributes.is_empty_after_loss && table_.get_inode(inode).open_count == 0 &&

@@ -43,7 +43,7 @@ Task<Result<Reply>> Operations::lookup_for_job(Request& request, std::string_vie
     co_return make_error(ENOENT);
   }
   if (has_name() && table_.get_inode(job.entry_inode).has_reference) {
-    const Result<Attributes> attributes = co_await filesystem_.get_attributes(id);
+    const Result<Attributes> attributes = co_await filesystem_.get_provisional_attributes(id);
     if (attributes && has_name() && table_.find_inode(id) == job.entry_inode) {
       request.entry_inode = CO_TRY(table_.add_lookup(id, S_ISDIR(attributes->mode)));
       co_return Reply{.body = encode_entry(request.entry_inode, *attributes)};
@@ -177,7 +177,7 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
   }
   if (!may_move_held_dentry && co_await metadata_cache_.get_name_pins().must_resolve(
                                    pin, request, full_name, start_time, actual_inode)) {
-    attributes = co_await filesystem_.get_attributes(pin.directory);
+    attributes = co_await filesystem_.get_provisional_attributes(pin.directory);
   }
   // A removal does not wait for the pin, and leaves nothing to protect.
   if (!attributes || attributes->link_count == 0 ||
@@ -198,7 +198,7 @@ Task<Result<Reply>> Operations::lookup_pinned_name(Request& request, std::string
 
 Task<Result<Reply>> Operations::lookup_found_file(Request& request, std::string_view name,
                                                   InodeId id) {
-  const Result<Attributes> attributes = co_await filesystem_.get_attributes(id);
+  const Result<Attributes> attributes = co_await filesystem_.get_provisional_attributes(id);
   if (!attributes) {
     filesystem_.drop_references(id, 1);
     co_return Failure(attributes.error());

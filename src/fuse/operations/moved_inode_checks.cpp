@@ -280,7 +280,7 @@ Task<bool> Operations::erase_removed_directories(RenameExpectations& expected) {
   size_t count = 0;
   for (ExpectedInodes* ids : {&expected.source, &expected.target}) {
     for (const InodeId id : ExpectedInodes(*ids)) {
-      const Result<Attributes> directory = co_await filesystem_.get_attributes(id);
+      const Result<Attributes> directory = co_await filesystem_.get_provisional_attributes(id);
       if (directory ? directory->link_count == 0 : directory.error().code == ESTALE) {
         count += std::erase(*ids, id);
       }

@@ -197,6 +197,7 @@ class Operations {
 
   // inode_operations.cpp
   Task<Result<Reply>> get_attributes(Request& request);
+  Task<Result<Attributes>> fetch_attributes(const Request& request, InodeId id);
   Task<Result<Reply>> read_attributes(Request& request);
   Task<Result<Reply>> set_attributes(Request& request);
   Task<Result<>> correct_privilege_removal(const Request& request, InodeId id,
