@@ -133,6 +133,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
 - [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups
+- [scratch-forms](scratch-forms.md): Where the time of the main job goes in each scratch form
 - [time-split](time-split.md): Where the time of the main job goes, against the limits
 - [capacity-attribution](capacity-attribution.md): What each part of the main job costs, and nine variants
 - [capacity-1.3](capacity-1.3.md): Capacity searches against 1.2.1, 1.2.0 and the baseline
