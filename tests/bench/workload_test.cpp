@@ -58,6 +58,7 @@ TEST_F(WorkloadTest, CountsOperationsAndRemovesTheTree) {
 TEST_F(WorkloadTest, EndsTimedPhasesAfterTheirDuration) {
   for (const auto& [name, phase] : {std::pair{"append", "append"},
                                     {"append-follow", "append"},
+                                    {"cached-read", "open"},
                                     {"stat", "deep"},
                                     {"scratch-private", "scratch"},
                                     {"scratch-shared", "scratch"},
@@ -86,6 +87,8 @@ TEST_F(WorkloadTest, DetectsWrongData) {
   expect_wrong_data(get_outcome("small-write"), "data");
   set_phase_action("read", [&] { write_file(get_tree() / "data1", std::string(3 * kMiB, 'x')); });
   expect_wrong_data(get_outcome("streams"), "data1");
+  set_phase_action("tile", [&] { write_file(get_tree() / "data", std::string(3 * kMiB, 'x')); });
+  expect_wrong_data(get_outcome("cached-read"), "data");
   set_phase_action("append", [&] { write_file(get_tree() / "data", "foreign record"); });
   expect_wrong_data(get_outcome("append"), "torn or foreign");
   options_.parameters.duration = 1h;
