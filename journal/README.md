@@ -114,6 +114,8 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [file-handles](file-handles.md): Persistent node identifiers for NFS, and why they are an option
 - [enterprise-linux](enterprise-linux.md): Linux AIO, glibc 2.34, and why `MAP_SHARED` fails on EL9
 - [operator-tools](operator-tools.md): The control socket, queries across nodes, metrics and the package
+- [tree-commands](tree-commands.md): Removing, copying and restoring on many threads, their measurements, and one huge directory
+- [replication](replication.md): Sending snapshots: the identity of a base, and undoing an interrupted transfer
 - [backup](backup.md): Mounting a copy of the disk through an overlay, recognizing a copy, and the freeze
 - [live-settings](live-settings.md): Options of a live mount, `writeback` directories, and ACLs in two stages
 - [usage-reports](usage-reports.md): Counting requests by user and thread, and the scan for space
