@@ -416,8 +416,8 @@ TEST_F(GoldenBytesTest, LogHeader) {
 }
 
 TEST_F(GoldenBytesTest, LogEntry) {
-  constexpr std::array<std::string_view, kGoldenVersions.size()> kChecksums{"a08dda57", "a490f34b",
-                                                                            "a8b7886f", "acaaa173"};
+  constexpr std::array<std::string_view, kGoldenVersions.size()> kChecksums{
+      "a08dda57", "a490f34b", "a8b7886f", "acaaa173", "b0f97e27"};
   for (size_t index = 0; index < kGoldenVersions.size(); ++index) {
     log_entry_.protocol_version = kGoldenVersions.at(index).version;
     const Bytes golden = decode_hex(
