@@ -10,10 +10,13 @@ namespace {
 
 constexpr Duration kMinReconnectDelay = 5ms;
 constexpr Duration kMaxReconnectDelay = 250ms;
-// A server that lost power closes no connection, so silence also causes a reconnection. The timeout
-// doubles each time, so that a command that is merely slow completes in the end.
+// A server that lost power closes no connection, so silence also causes a reconnection. The answer
+// to a ping shows that the commands are merely slow. The timeout doubles, in case the link is slow.
 constexpr Duration kMinStallTimeout = 5s;
 constexpr Duration kMaxStallTimeout = 40s;
+constexpr uint64_t kPingRequestId = UINT64_MAX;
+// One command of the window is left for a ping.
+constexpr size_t kMaxUnansweredCount = kDiskWindowCommandCount - 1;
 
 }  // namespace
 
@@ -70,7 +73,7 @@ Task<> CommandChannel::drain_cancelled_commands() {
 }
 
 void CommandChannel::send_commands() {
-  while (connection_ && !unsent_.empty() && unanswered_.size() < kDiskWindowCommandCount) {
+  while (connection_ && !unsent_.empty() && unanswered_.size() < kMaxUnansweredCount) {
     Command& command = unsent_.front();
     const uint64_t transfer_size = get_transfer_size(command.header);
     if (unanswered_size_ + transfer_size > kDiskWindowSize) {
@@ -190,6 +193,10 @@ Task<> CommandChannel::receive_responses(Completion<Error>& failure) {
   while (true) {
     const Result<Buffer> frame = co_await connection_->receive();
     Result<DiskResponse> response = frame ? decode_disk_response(*frame) : Failure(frame.error());
+    if (response && response->request_id == kPingRequestId) {
+      last_progress_time_ = environment_.loop.get_time();
+      continue;
+    }
     if (response && !unanswered_.contains(response->request_id)) {
       response = make_error(EPROTO, "response to unknown request {}", response->request_id);
     }
@@ -203,12 +210,23 @@ Task<> CommandChannel::receive_responses(Completion<Error>& failure) {
 }
 
 Task<> CommandChannel::detect_stall(Completion<Error>& failure) {
-  while (unanswered_.empty() ||
-         environment_.loop.get_time() < last_progress_time_ + stall_timeout_) {
+  while (true) {
+    const TimePoint progress_time = last_progress_time_;
+    const auto is_silent = [&] {
+      return !unanswered_.empty() && last_progress_time_ == progress_time;
+    };
     if (unanswered_.empty()) {
       co_await command_queued_.wait();
-    } else {
-      co_await sleep_until(last_progress_time_ + stall_timeout_);
+      continue;
+    }
+    co_await sleep_until(progress_time + stall_timeout_ / 2);
+    if (is_silent()) {
+      connection_->send(
+          encode_disk_request({.request_id = kPingRequestId, .opcode = DiskOpcode::kPing}, {}));
+      co_await sleep_for(environment_.loop, stall_timeout_ / 2);
+    }
+    if (is_silent()) {
+      break;
     }
   }
   count_probe("disk.stall");

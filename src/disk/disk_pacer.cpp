@@ -13,41 +13,71 @@ constexpr uint64_t kMinPartSize = 64 * kKiB;
 constexpr uint64_t kShortFileSize = 256 * kKiB;
 // Short transfers save their credit for this long, and streams for one latency.
 constexpr double kShortBurstSeconds = 0.25;
+constexpr double kMaxDebtSeconds = 30;
 
+// The oldest sample with which a node paces its transfers.
 constexpr Duration kProbeInterval = 25ms;
+constexpr Duration kRunDelayInterval = 20ms;
 // The first waiter follows changes of the rate. The others only check their urgency.
 constexpr Duration kFirstWaiterPollInterval = 10ms;
 constexpr Duration kUrgencyPollInterval = 50ms;
-// A large command that takes this multiple of the target latency causes a probe.
-constexpr int kSlowTransferFactor = 8;
+// A large command that takes this much longer than the small ones causes a probe.
+constexpr Duration kSlowTransferDelay = 10ms;
+constexpr Duration kReadAheadDuration = 100ms;
 
-constexpr Duration kCalibrationPeriod = 500ms;
-constexpr Duration kSamplingDuration = 8ms;
-constexpr Duration kClockTolerance = 2ms;
-// Below this load, the baseline is not worth a long calibration.
-constexpr double kMinCalibrationLoad = 0.65;
-
+using SampleKind = CongestionWindow::SampleKind;
 using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
 template <typename T>
-Task<T> DiskPacer::measure_command(Task<T> command, uint64_t size) {
+Task<T> DiskPacer::measure_sample(Task<T> command, SampleKind kind) {
   const TimePoint issue_time = loop_.get_time();
   T result = co_await command;
   if (result) {
-    record_completion(size, issue_time);
+    const TimePoint now = loop_.get_time();
+    if (window_.is_limited()) {
+      update_credits(now);
+    }
+    window_.record_latency(kind, issue_time, now);
+    if (window_.has_delay() && run_delay_timer_.get_task_count() == 0) {
+      run_delay_timer_.spawn_inline(measure_run_delay());
+    }
   }
   co_return result;
 }
 
+template <typename T>
+Task<T> DiskPacer::measure_transfer(Task<T> command, uint64_t size) {
+  const TimePoint issue_time = loop_.get_time();
+  const uint64_t queued_size = pending_size_ += size;
+  const ScopeExit end_transfer([&] { pending_size_ -= size; });
+  T result = co_await command;
+  const TimePoint now = loop_.get_time();
+  const Duration delay = std::max<Duration>(now - issue_time - window_.get_base_latency(), 1us);
+  deliverable_size_ = queued_size * kReadAheadDuration / delay;
+  if (delay > kSlowTransferDelay) {
+    probe_if_due(now);
+  }
+  co_return result;
+}
+
+// The latency of a small read depends on the cache of the array, so it is no sample.
 Task<Result<Buffer>> DiskPacer::read(uint64_t offset, size_t size) {
-  return measure_command(ForwardingDevice::read(offset, size), size);
+  Task<Result<Buffer>> command = ForwardingDevice::read(offset, size);
+  return size <= kMaxSmallSize ? std::move(command) : measure_transfer(std::move(command), size);
 }
 
 Task<Result<>> DiskPacer::write(uint64_t offset, BufferList data, Durability durability) {
   const uint64_t size = get_total_size(data);
-  return measure_command(ForwardingDevice::write(offset, std::move(data), durability), size);
+  Task<Result<>> command = ForwardingDevice::write(offset, std::move(data), durability);
+  return size <= kMaxSmallSize ? measure_sample(std::move(command), SampleKind::kWrite)
+                               : measure_transfer(std::move(command), size);
+}
+
+// Read-ahead grows faster than samples arrive, and a writer makes all of it urgent.
+uint64_t DiskPacer::get_read_ahead_limit() const {
+  return 2 * std::clamp(deliverable_size_ / 2, kMinPartSize, get_part_size());
 }
 
 uint64_t DiskPacer::get_part_size() const {
@@ -60,7 +90,16 @@ bool DiskPacer::has_waiters() const {
 
 Task<> DiskPacer::admit_transfer(DataTransfer transfer, std::function<bool()> is_urgent) {
   const bool is_short = transfer.size < kMinPartSize || transfer.file_offset < kShortFileSize;
-  TransferQueue& queue = is_short ? short_queue_ : stream_queue_;
+  return wait_in_queue(is_short ? short_queue_ : stream_queue_, static_cast<double>(transfer.size),
+                       std::move(is_urgent));
+}
+
+Task<> DiskPacer::wait_for_credit() {
+  return window_.is_limited() ? wait_in_queue(stream_queue_, 0, {}) : Task<>();
+}
+
+Task<> DiskPacer::wait_in_queue(TransferQueue& queue, double size,
+                                std::function<bool()> is_urgent) {
   update_credits(loop_.get_time());
   Request request;
   queue.requests.push_back(request);
@@ -75,7 +114,6 @@ Task<> DiskPacer::admit_transfer(DataTransfer transfer, std::function<bool()> is
       }
     }
   });
-  const auto size = static_cast<double>(transfer.size);
   while (window_.is_limited()) {
     const TimePoint now = loop_.get_time();
     TimePoint wakeup_time = now + kUrgencyPollInterval;
@@ -83,19 +121,16 @@ Task<> DiskPacer::admit_transfer(DataTransfer transfer, std::function<bool()> is
       update_credits(now);
       probe_if_due(now);
       queue.required_credit = size;
-      if (now >= calibration_.end_time && queue.credit >= size) {
+      if (queue.credit >= size) {
         queue.credit -= size;
         co_return;
       }
-      const auto delay =
-          std::chrono::ceil<Duration>(Seconds(std::max(size - queue.credit, 0.0) / window_.get_rate()));
-      wakeup_time = std::min(std::max(now, calibration_.end_time) + delay, now + kFirstWaiterPollInterval);
-      if (const TimePoint probe_time = get_probe_time(); probe_time > now) {
-        wakeup_time = std::min(wakeup_time, probe_time);
-      }
+      const Seconds delay((size - queue.credit) / window_.get_rate());
+      wakeup_time = now + std::min(std::chrono::ceil<Duration>(delay), kFirstWaiterPollInterval);
     }
     if (is_urgent && is_urgent()) {
       count_probe("disk.urgent_transfer");
+      queue.credit = std::max(queue.credit - size, -kMaxDebtSeconds * window_.get_rate());
       co_return;
     }
     count_probe("disk.transfer_delayed");
@@ -103,70 +138,35 @@ Task<> DiskPacer::admit_transfer(DataTransfer transfer, std::function<bool()> is
   }
 }
 
-void DiskPacer::record_completion(uint64_t size, TimePoint issue_time) {
-  const TimePoint now = loop_.get_time();
-  if (size > kMaxSmallSize) {
-    if (now - issue_time > kSlowTransferFactor * window_.get_target_latency()) {
-      probe_if_due(now);
-    }
-    return;
-  }
-  if (window_.is_limited()) {
-    update_credits(now);
-  }
-  window_.record_latency(issue_time, now);
-  if (!calibration_.has_sample && issue_time >= calibration_.sample_start_time &&
-      issue_time < calibration_.end_time - kClockTolerance) {
-    calibration_.has_sample = true;
-    window_.record_baseline(now - issue_time);
-  }
-}
-
 void DiskPacer::update_credits(TimePoint now) {
-  update_calibration(now);
-  const TimePoint start_time = std::max(std::exchange(credit_time_, now), calibration_.end_time);
   const double rate = window_.get_rate();
-  const double amount = rate * std::max(Seconds(now - start_time).count(), 0.0);
+  const double amount = rate * Seconds(now - std::exchange(credit_time_, now)).count();
   const auto add_credit = [amount](TransferQueue& queue, double burst_size) {
     queue.credit = std::min(queue.credit + amount, queue.required_credit + burst_size);
   };
   const auto window_size = static_cast<double>(window_.get_size());
   add_credit(stream_queue_, std::max<double>(window_size, kMinPartSize));
-  add_credit(short_queue_, std::max<double>({window_size, kMinPartSize, rate * kShortBurstSeconds}));
-}
-
-void DiskPacer::update_calibration(TimePoint now) {
-  const Duration wall_time = loop_.get_wall_time().time_since_epoch();
-  const int64_t period_index = wall_time / kCalibrationPeriod;
-  if (std::exchange(calibration_period_index_, period_index) == period_index ||
-      now < calibration_.end_time) {
-    return;
-  }
-  const Duration drain_duration = 2 * window_.get_latency() + kClockTolerance;
-  if (drain_duration > kCalibrationPeriod / 8 &&
-      window_.compute_load(window_.get_latency()) < kMinCalibrationLoad) {
-    return;
-  }
-  const TimePoint sample_start_time = now - wall_time % kCalibrationPeriod + drain_duration;
-  // The nodes arrive here at unrelated times, which spreads their probes.
-  const Duration probe_delay = wall_time % kSamplingDuration * 997 % kSamplingDuration;
-  calibration_ = {.sample_start_time = sample_start_time,
-                  .probe_time = sample_start_time + probe_delay,
-                  .end_time = sample_start_time + kSamplingDuration + kClockTolerance};
-}
-
-TimePoint DiskPacer::get_probe_time() const {
-  return loop_.get_time() < calibration_.end_time && !calibration_.has_sample
-             ? calibration_.probe_time
-             : window_.get_sample_time() + kProbeInterval;
+  add_credit(short_queue_,
+             std::max<double>({window_size, kMinPartSize, rate * kShortBurstSeconds}));
 }
 
 void DiskPacer::probe_if_due(TimePoint now) {
-  if (now >= get_probe_time() && probes_.get_task_count() == 0) {
-    probes_.spawn(read_sector());
+  if (now >= window_.get_sample_time() + kProbeInterval && probes_.get_task_count() == 0) {
+    // The second one measures the jitter.
+    probes_.spawn(run_probe());
+    probes_.spawn(run_probe());
   }
 }
 
-Task<> DiskPacer::read_sector() { std::ignore = co_await read(0, get_sector_size()); }
+Task<> DiskPacer::run_probe() {
+  const size_t size = get_sector_size();
+  std::ignore = co_await measure_sample(ForwardingDevice::read(0, size), SampleKind::kCachedRead);
+}
+
+Task<> DiskPacer::measure_run_delay() {
+  const TimePoint deadline = loop_.get_time() + kRunDelayInterval;
+  co_await sleep_until(deadline);
+  window_.record_run_delay(loop_.get_time() - deadline);
+}
 
 }  // namespace rollfs

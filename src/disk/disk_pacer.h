@@ -1,7 +1,6 @@
 // Admission control of file data at a congested disk. See docs/design/admission-control.md.
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "disk/congestion_window.h"
@@ -21,7 +20,7 @@ struct DataTransfer {
 // Invariant: no command waits here, so neither a heartbeat, a replay nor a log entry does.
 class DiskPacer final : public ForwardingDevice {
  public:
-  // Commands of at most this size measure the latency, and such transfers never wait.
+  // Writes of at most this size measure the latency, and such transfers never wait.
   static constexpr uint64_t kMaxSmallSize = 8 * kKiB;
 
   DiskPacer(EventLoop& loop, BlockDevice& disk) : ForwardingDevice(disk), loop_(loop) {}
@@ -30,16 +29,21 @@ class DiskPacer final : public ForwardingDevice {
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;
 
   // If true, the transfer awaits admit_transfer() first.
-  [[nodiscard]] bool needs_admission(DataTransfer transfer) const {
-    return window_.is_limited() && transfer.size > kMaxSmallSize;
+  [[nodiscard]] bool needs_admission(uint64_t transfer_size) const {
+    return window_.is_limited() && transfer_size > kMaxSmallSize;
   }
   // Returns the size of the parts of a large transfer, a power of two.
   [[nodiscard]] uint64_t get_part_size() const;
-  // Returns early once the optional `is_urgent` returns true. May be cancelled.
+  // Returns how many bytes one reader may request in advance.
+  [[nodiscard]] uint64_t get_read_ahead_limit() const;
+  // Returns early once the optional `is_urgent` returns true, and later transfers then wait longer.
+  // May be cancelled.
   Task<> admit_transfer(DataTransfer transfer, std::function<bool()> is_urgent = {});
 
+  // For a caller whose transfers will be urgent. Waits until the earlier ones have been paid for.
+  Task<> wait_for_credit();
+
   [[nodiscard]] bool has_waiters() const;
-  [[nodiscard]] const CongestionWindow& get_window() const { return window_; }
 
  private:
   struct Request : ListHook {
@@ -48,28 +52,20 @@ class DiskPacer final : public ForwardingDevice {
 
   // A token bucket with its waiters, in the order of arrival.
   struct TransferQueue {
-    double credit = 0;  // In bytes.
+    double credit = 0;           // In bytes.
     double required_credit = 0;  // By the first waiter.
     IntrusiveList<Request> requests;
   };
 
-  // All congested nodes admit nothing during the same interval of the wall clock. Commands that are
-  // issued in its second part therefore measure the baseline.
-  struct Calibration {
-    TimePoint sample_start_time;
-    TimePoint probe_time;
-    TimePoint end_time;
-    bool has_sample = false;
-  };
-
   template <typename T>
-  Task<T> measure_command(Task<T> command, uint64_t size);
-  void record_completion(uint64_t size, TimePoint issue_time);
+  Task<T> measure_sample(Task<T> command, CongestionWindow::SampleKind kind);
+  template <typename T>
+  Task<T> measure_transfer(Task<T> command, uint64_t size);
+  Task<> wait_in_queue(TransferQueue& queue, double size, std::function<bool()> is_urgent);
   void update_credits(TimePoint now);
-  void update_calibration(TimePoint now);
-  [[nodiscard]] TimePoint get_probe_time() const;
   void probe_if_due(TimePoint now);
-  Task<> read_sector();
+  Task<> run_probe();
+  Task<> measure_run_delay();
 
   EventLoop& loop_;
   CongestionWindow window_;
@@ -77,8 +73,10 @@ class DiskPacer final : public ForwardingDevice {
   TransferQueue short_queue_;
   TransferQueue stream_queue_;
   TimePoint credit_time_ = loop_.get_time();
-  Calibration calibration_;
-  int64_t calibration_period_index_ = 0;
+  uint64_t pending_size_ = 0;  // Of the large commands.
+  // What the disk transfers for this node in kReadAheadDuration, by its latest large command.
+  uint64_t deliverable_size_ = UINT64_MAX;
+  TaskScope run_delay_timer_{loop_};
   TaskScope probes_{loop_};
 };
 

@@ -33,6 +33,10 @@ class ForwardingDevice : public BlockDevice {
   }
   void tolerate_late_writes() override { device_.tolerate_late_writes(); }
   Task<Result<std::vector<ReservationKey>>> read_keys() override { return device_.read_keys(); }
+  Task<Result<std::vector<ReservationKey>>> select_host_keys(
+      std::vector<ReservationKey> keys) override {
+    return device_.select_host_keys(std::move(keys));
+  }
   Task<Result<std::optional<ReservationKey>>> read_reservation() override {
     return device_.read_reservation();
   }

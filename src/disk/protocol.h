@@ -41,6 +41,7 @@ enum class DiskOpcode : uint8_t {
   kPreemptAndAbort = 19,
   kReadKeys = 20,
   kReadReservation = 21,
+  kPing = 22,  // Answered ahead of the queued commands, and not at all during a pause.
   // Only on DiskLane::kControl.
   kPause = 32,
   kSetDiskLost = 33,

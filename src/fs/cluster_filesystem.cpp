@@ -41,6 +41,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
              dependencies.slot, std::move(dependencies.handle_failure)),
         volume_{dependencies.environment,
                 dependencies.disk,
+                dependencies.pacer,
                 dependencies.superblock,
                 dependencies.locks,
                 dependencies.kernel_cache,

@@ -14,6 +14,7 @@
 
 namespace rollfs {
 
+class DiskPacer;
 class DamageMonitor;
 class QuotaService;
 class Scrubber;
@@ -44,6 +45,7 @@ class ClusterFilesystem : public Filesystem {
   struct Dependencies {
     Environment environment;
     BlockDevice& disk;
+    DiskPacer& pacer;
     const Superblock& superblock;
     LockManager& locks;
     Transport& transport;

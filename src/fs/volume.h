@@ -12,6 +12,8 @@
 
 namespace rollfs {
 
+class DiskPacer;
+
 // The values are part of the wire protocol. Locks are acquired in the order of this list, and by
 // ascending number within a type. The kOpen guard of a reference is exempt: it precedes them all,
 // and the reclaimer that waits for it holds nothing. Types 64 and 65 belong to src/file_locks.
@@ -54,6 +56,7 @@ inline Timestamp to_timestamp(WallTime time) {
 struct Volume {
   Environment environment;
   BlockDevice& disk;
+  DiskPacer& pacer;
   const Superblock& superblock;
   LockManager& locks;
   KernelCache& kernel_cache;

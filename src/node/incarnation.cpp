@@ -63,13 +63,14 @@ StallTracker::Activity Incarnation::get_activity() const {
       !messenger_->get_link_failures().empty()) {
     return StallTracker::Activity::kDisturbed;
   }
-  return disk_.is_idle() && !loop.has_ready_tasks() ? StallTracker::Activity::kIdle
-                                                    : StallTracker::Activity::kBusy;
+  return disk_.is_idle() && !pacer_.has_waiters() && !loop.has_ready_tasks()
+             ? StallTracker::Activity::kIdle
+             : StallTracker::Activity::kBusy;
 }
 
 void Incarnation::create_membership() {
   membership_.emplace(
-      dependencies_.environment, disk_, dependencies_.superblock, *messenger_,
+      dependencies_.environment, pacer_, dependencies_.superblock, *messenger_,
       make_membership_options(),
       MembershipCallbacks{
           .recover_slot = std::bind_front(&Incarnation::recover_slot, this),
@@ -206,6 +207,7 @@ void Incarnation::create_upper_layers() {
   filesystem_ = ClusterFilesystem::create_instance(
       {.environment = dependencies_.environment,
        .disk = get_volume_disk(),
+       .pacer = pacer_,
        .superblock = dependencies_.superblock,
        .locks = *locks_,
        .transport = *messenger_,

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "disk/disk_pacer.h"
 #include "disk/suspendable_device.h"
 #include "file_locks/file_lock_manager.h"
 #include "fs/cluster_filesystem.h"
@@ -98,6 +99,7 @@ class Incarnation {
 
   Dependencies dependencies_;
   SuspendableDevice disk_;
+  DiskPacer pacer_{dependencies_.environment.loop, disk_};
   std::optional<Error> failure_;
   WaitQueue finished_;
   bool is_filesystem_stopped_ = false;

@@ -6,7 +6,7 @@
 namespace rollfs {
 namespace {
 
-constexpr uint64_t kLogEntrySize = 2 * kKiB;
+constexpr uint64_t kLogEntrySize = kKiB;
 constexpr uint64_t kReadSize = kMiB;
 constexpr uint64_t kConcurrentReadCount = 4;
 
@@ -49,8 +49,16 @@ struct FarmModel::Node {
     CHECK(co_await pacer.write(0, {model.data_.slice(0, size)}, Durability::kDurable));
   }
 
+  // A log entry has two copies.
+  Task<> write_log_entry() {
+    TaskScope copies(loop);
+    copies.spawn(write(kLogEntrySize));
+    copies.spawn(write(kLogEntrySize));
+    co_await copies.join();
+  }
+
   Task<> admit_transfer(DataTransfer transfer) {
-    if (model.options_.is_paced && pacer.needs_admission(transfer)) {
+    if (model.options_.is_paced && pacer.needs_admission(transfer.size)) {
       co_await pacer.admit_transfer(transfer);
     }
   }
@@ -64,12 +72,9 @@ struct FarmModel::Node {
 
 FarmModel::FarmModel(uint64_t seed, const FarmModelOptions& options)
     : options_(options), simulator_(Simulator::create(seed)) {
-  EventLoop* loop = nullptr;
+  EventLoop& loop = simulator_->add_process("nodes").get_environment().loop;
   for (size_t index = 0; index < options.node_count; ++index) {
-    if (loop == nullptr || !options.has_synchronized_clocks) {
-      loop = &simulator_->add_process(std::to_string(index)).get_environment().loop;
-    }
-    Node& node = *nodes_.emplace_back(std::make_unique<Node>(*this, *loop));
+    Node& node = *nodes_.emplace_back(std::make_unique<Node>(*this, loop));
     const uint64_t node_seed = 2 * ((seed * options.node_count) + index);
     node.tasks.spawn(write_heartbeats(node));
     node.tasks.spawn(create_scratch_files(node, node_seed));
@@ -82,6 +87,20 @@ FarmModel::~FarmModel() = default;
 void FarmModel::set_latency(Duration latency, Duration mean_jitter) {
   latency_ = latency;
   mean_jitter_ = mean_jitter;
+}
+
+void FarmModel::start_foreign_load(double byte_rate) {
+  Node& node = *nodes_.front();
+  node.tasks.spawn(send_foreign_bursts(node.loop, byte_rate));
+}
+
+Task<> FarmModel::send_foreign_bursts(EventLoop& loop, double byte_rate) {
+  constexpr uint64_t kBurstSize = 4 * kMiB;
+  while (true) {
+    port_.append_command(kBurstSize, get_time());
+    co_await sleep_for(loop, to_exponential(simulator_->get_random().generate_integer(),
+                                            1s * kBurstSize / byte_rate));
+  }
 }
 
 FarmModelReport FarmModel::run_for(Duration duration) {
@@ -121,7 +140,8 @@ Task<> FarmModel::create_scratch_files(Node& node, uint64_t seed) {
   std::mt19937_64 random(seed);
   TaskScope files(node.loop);
   while (options_.scratch_rate > 0) {
-    co_await sleep_for(node.loop, to_exponential(random(), 1s * nodes_.size() / options_.scratch_rate));
+    co_await sleep_for(node.loop,
+                       to_exponential(random(), 1s * nodes_.size() / options_.scratch_rate));
     const int commit_count = random() % 20 == 0 ? 6 : 2;
     if (files.get_task_count() < kThreadCount) {
       files.spawn(create_scratch_file(node, commit_count));
@@ -132,7 +152,7 @@ Task<> FarmModel::create_scratch_files(Node& node, uint64_t seed) {
 Task<> FarmModel::create_scratch_file(Node& node, int commit_count) {
   const TimePoint start_time = get_time();
   for (int index = 0; index < commit_count; ++index) {
-    co_await node.write(kLogEntrySize);
+    co_await node.write_log_entry();
   }
   scratch_latencies_.push_back(get_time() - start_time);
 }
@@ -140,7 +160,8 @@ Task<> FarmModel::create_scratch_file(Node& node, int commit_count) {
 Task<> FarmModel::create_frames(Node& node, uint64_t seed) {
   std::mt19937_64 random(seed);
   while (true) {
-    co_await sleep_for(node.loop, to_exponential(random(), 1s * nodes_.size() / options_.frame_rate));
+    co_await sleep_for(node.loop,
+                       to_exponential(random(), 1s * nodes_.size() / options_.frame_rate));
     const auto size = static_cast<uint64_t>(2 * std::pow(25, to_fraction(random()))) * kMiB;
     node.tasks.spawn(create_frame(node, size, *nodes_[random() % nodes_.size()]));
   }
@@ -151,7 +172,7 @@ Task<> FarmModel::create_frame(Node& node, uint64_t size, Node& reader) {
     co_await node.admit_transfer({offset, options_.frame_write_size});
     co_await node.write(options_.frame_write_size);
     report_.frame_byte_rate += static_cast<double>(options_.frame_write_size);
-    co_await node.write(kLogEntrySize);
+    co_await node.write_log_entry();
   }
   for (uint64_t index = 0; index < kConcurrentReadCount; ++index) {
     const uint64_t part_size = size / kConcurrentReadCount;

@@ -10,7 +10,6 @@ namespace rollfs {
 struct FarmModelOptions {
   size_t node_count = 64;
   bool is_paced = true;
-  bool has_synchronized_clocks = true;
   double scratch_rate = 5000;  // Files per second of the whole farm.
   double frame_rate = 10;
   uint64_t frame_write_size = 64 * kKiB;
@@ -32,9 +31,11 @@ class FarmModel {
 
   // Queued commands keep their times.
   void set_limits(PortLimits limits) { port_.reset(limits); }
-  // The jitter has an exponential distribution, as the wait for a saturated CPU roughly does.
+  // The jitter has an exponential distribution, independently for each command.
   void set_latency(Duration latency, Duration mean_jitter);
   void pause_disk(Duration duration) { pause_end_time_ = get_time() + duration; }
+  // Another user of the array sends `byte_rate` bytes per second, without pacing.
+  void start_foreign_load(double byte_rate);
 
   FarmModelReport run_for(Duration duration);
 
@@ -44,6 +45,7 @@ class FarmModel {
 
   [[nodiscard]] TimePoint get_time() const { return TimePoint(simulator_->get_elapsed_time()); }
   Task<> execute_command(EventLoop& loop, uint64_t size);
+  Task<> send_foreign_bursts(EventLoop& loop, double byte_rate);
   Task<> write_heartbeats(Node& node);
   Task<> create_scratch_files(Node& node, uint64_t seed);
   Task<> create_scratch_file(Node& node, int commit_count);

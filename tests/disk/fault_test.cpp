@@ -48,6 +48,20 @@ TEST_F(DiskFaultTest, CommandSlowerThanTheStallTimeoutCompletes) {
   EXPECT_GE(measure_read(), 10s);
 }
 
+TEST_F(DiskFaultTest, WritesThatWaitInTheQueueOfTheDiskAreNotRepeated) {
+  disk.set_limits({.byte_count = 10 * kKiB});
+  const PendingCommand large_write(second_process, write_filled(*second, kMiB, kMiB, 1));
+  simulator->run_for(1s);
+  const TimePoint issue_time = first_process.get_environment().loop.get_time();
+  std::vector<Task<Result<>>> writes;
+  for (size_t index = 0; index < kDiskWindowCommandCount; ++index) {
+    writes.push_back(write_filled(*first, index * kTestSectorSize, kTestSectorSize, 2));
+  }
+  ASSERT_OK(run_on_first(
+      run_all(first_process.get_environment().loop, std::move(writes), kDiskWindowCommandCount)));
+  EXPECT_FALSE(first->may_have_repeated_write(issue_time));
+}
+
 TEST_F(DiskFaultTest, HeldWriteIsRepeatedAndItsFirstCopyLandsLater) {
   constexpr size_t kSize = kTestSectorSize;
   const EventLoop& loop = first_process.get_environment().loop;

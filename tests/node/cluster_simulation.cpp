@@ -643,6 +643,15 @@ Result<uint64_t> run_snapshot_simulation(uint64_t seed, Duration time_error) {
   return ClusterSimulation(configuration).run();
 }
 
+Result<uint64_t> run_congested_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.cluster.disk.limits.byte_count = 8 * kMiB;
+  configuration.has_quotas = seed % 3 == 1;
+  configuration.has_snapshots = seed % 3 == 2;
+  configuration.orphan_batch_size = 0;
+  return ClusterSimulation(configuration).run();
+}
+
 Result<uint64_t> run_throttled_simulation(uint64_t seed) {
   Configuration configuration = choose_configuration(seed);
   configuration.creates_after_batch = true;

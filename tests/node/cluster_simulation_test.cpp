@@ -81,6 +81,16 @@ TEST(ClusterSimulationTest, KeepsItsPromisesWhileTheReclaimThrottlesCreation) {
   EXPECT_GT(probes.get_count("fs.creation_throttled"), 0);
 }
 
+TEST(ClusterSimulationTest, KeepsItsPromisesOnACongestedDisk) {
+  const ProbeCounter probes;
+  const SeedSelection selection(1, 3);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(run_congested_simulation(seed)) << "seed " << seed;
+    EXPECT_OK(run_congested_simulation(kFirstUpgradeSeed + seed)) << "upgrades with seed " << seed;
+  }
+  EXPECT_GT(probes.get_count("disk.transfer_delayed"), 0);
+}
+
 TEST(ClusterSimulationTest, KeepsItsQuotasUnderRandomFaults) {
   const ProbeCounter probes;
   const SeedSelection selection(1, 4);

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "base/scope_exit.h"
+#include "disk/disk_pacer.h"
 #include "fs/forwarding/file_server.h"
 #include "fs/policy/hint.h"
 #include "fs/request_waits.h"
@@ -41,6 +42,32 @@ WriteForwarder::WriteForwarder(const NamespaceServices& services, Transport& tra
 
 Task<Result<>> WriteForwarder::write(InodeId id, uint64_t offset, ByteSpan data,
                                      const WriteOptions& options) {
+  // A downconversion can wait for a store.
+  return volume_.pacer.needs_admission(data.size()) && !options.is_store &&
+                 !is_scratch_write(id, offset)
+             ? admit_and_write(id, offset, data, options)
+             : route_write(id, offset, data, options);
+}
+
+bool WriteForwarder::is_scratch_write(InodeId id, uint64_t offset) const {
+  const std::shared_ptr<Inode> inode = inodes_.find(id.number);
+  return inode && inode->get_fields().link_count == 0 &&
+         offset < ScratchJournal::kDefaultMemorySize / ScratchJournal::kMinFileCount;
+}
+
+// Entries become durable in order, so data that waited in a transaction would delay later commits.
+Task<Result<>> WriteForwarder::admit_and_write(InodeId id, uint64_t offset, ByteSpan data,
+                                               WriteOptions options) {
+  // The kernel can keep pages locked during the write, for which a downconversion would wait.
+  const auto is_urgent = [&, had_lock = has_exclusive_lock(volume_, id)] {
+    return !options.retained_lock.expired() || (had_lock && !has_exclusive_lock(volume_, id));
+  };
+  co_await volume_.pacer.admit_transfer({offset, data.size()}, is_urgent);
+  co_return co_await route_write(id, offset, data, options);
+}
+
+Task<Result<>> WriteForwarder::route_write(InodeId id, uint64_t offset, ByteSpan data,
+                                           const WriteOptions& options) {
   if (options.receipt != nullptr && options.receipt->private_write_end != 0) {
     count_probe("fs.private_write_repeated");
     WriteOptions positional = options;

@@ -44,6 +44,11 @@ class WriteForwarder {
   [[nodiscard]] NodeId find_server(InodeId id) const;
   // False if a write of this node needs no move of the lock, and would join no batch.
   [[nodiscard]] bool has_better_writer(InodeId id) const;
+  // True if the write probably stays in the scratch journal.
+  [[nodiscard]] bool is_scratch_write(InodeId id, uint64_t offset) const;
+  Task<Result<>> admit_and_write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
+  Task<Result<>> route_write(InodeId id, uint64_t offset, ByteSpan data,
+                             const WriteOptions& options);
   Task<Result<>> lock_or_forward(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<>> forward_write(InodeId id, uint64_t offset, ByteSpan data, WriteOptions options);
   Task<Result<WriteOutcome>> attempt_request(NodeId server, WriteRequest& request, bool is_first,

@@ -1,7 +1,10 @@
 #include "fs/inode/block_reader.h"
 
+#include "base/copy_bytes.h"
 #include "base/log.h"
+#include "disk/disk_pacer.h"
 #include "disk/medium_error.h"
+#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -21,7 +24,45 @@ Task<Result<Buffer>> read_and_verify(BlockDevice& disk, BlockNumber first_block,
   co_return content;
 }
 
+Task<Result<Buffer>> read_paced_parts(const Volume& volume, Extent extent,
+                                      std::function<bool()> is_urgent) {
+  Buffer content;
+  for (uint64_t block = extent.key; block < extent.get_end();) {
+    const uint64_t end =
+        is_urgent()
+            ? extent.get_end()
+            : std::min(extent.get_end(), block + (volume.pacer.get_part_size() / kBlockSize));
+    const DataTransfer transfer{block * kBlockSize, (end - block) * kBlockSize};
+    co_await volume.pacer.admit_transfer(transfer, is_urgent);
+    Buffer part = CO_TRY(co_await read_extent_blocks(volume, extent.clip_to(block, end)));
+    if (end - block == extent.length) {
+      co_return part;
+    }
+    if (content.empty()) {
+      content = Buffer::allocate(extent.length * kBlockSize);
+    }
+    copy_bytes(part.get_span(),
+               content.get_mutable_span().subspan((block - extent.key) * kBlockSize).begin());
+    block = end;
+  }
+  co_return content;
+}
+
 }  // namespace
+
+LockGuard try_lock_blocks(const Volume& volume, InodeId id) {
+  return volume.locks.acquire_if_cached(
+      is_snapshot_inode(id) ? make_lock_name(LockType::kSnapshots, kSnapshotTableLock)
+                            : make_lock_name(LockType::kInode, id.number),
+      LockMode::kProtectedRead);
+}
+
+Task<Result<Buffer>> read_file_extent(const Volume& volume, Extent extent,
+                                      std::function<bool()> is_urgent) {
+  return volume.pacer.needs_admission(extent.length * kBlockSize)
+             ? read_paced_parts(volume, std::move(extent), std::move(is_urgent))
+             : read_extent_blocks(volume, std::move(extent));
+}
 
 Task<Result<Buffer>> read_extent_blocks(const Volume& volume, Extent extent) {
   const BlockNumber first_block = extent.value;

@@ -279,7 +279,10 @@ Task<Result<>> FileData::prefetch_data(InodeId id, uint64_t max_size) {
 
 Task<Result<>> FileData::read_extent(Inode& inode, Extent extent, Buffer& output) {
   const uint64_t first_block = extent.key;
-  Result<Buffer> data = co_await read_extent_blocks(volume_, std::move(extent));
+  const auto is_urgent = [&] {
+    return inode.part_read_count > 0 || !try_lock_blocks(volume_, inode.get_id());
+  };
+  Result<Buffer> data = co_await read_file_extent(volume_, std::move(extent), is_urgent);
   if (!data) {
     volume_.report_damage({inode.get_id().number, data.error(), first_block});
   }

@@ -1,6 +1,7 @@
 // The part of FileData that keeps the lock of a file across the parts of one read or write.
+#include "base/scope_exit.h"
+#include "disk/disk_pacer.h"
 #include "fs/inode/file_data.h"
-#include "runtime/continuation.h"
 
 namespace rollfs {
 namespace {
@@ -11,15 +12,18 @@ const LockedInode& get_locked_inode(const RetainedLock& lock) {
 
 }  // namespace
 
+// A call keeps its lock only for a limited time, so it waits for the DiskPacer before its parts.
 Task<Result<RetainedLock>> FileData::retain_lock(InodeId id, bool is_exclusive) {
-  return and_then(inodes_.lock(id, is_exclusive ? LockMode::kExclusive : LockMode::kProtectedRead),
-                  [](LockedInode inode) -> RetainedLock {
-                    return std::make_shared<LockedInode>(std::move(inode));
-                  });
+  co_await volume_.pacer.wait_for_credit();
+  const LockMode mode = is_exclusive ? LockMode::kExclusive : LockMode::kProtectedRead;
+  co_return std::make_shared<LockedInode>(CO_TRY(co_await inodes_.lock(id, mode)));
 }
 
 Task<Result<BufferList>> FileData::read_part(RetainedLock lock, uint64_t offset, size_t size) {
-  co_return co_await read_locked({.inode = get_locked_inode(lock).inode}, offset, size);
+  const std::shared_ptr<Inode> inode = get_locked_inode(lock).inode;
+  ++inode->part_read_count;
+  const ScopeExit end_read([&] { --inode->part_read_count; });
+  co_return co_await read_locked({.inode = inode}, offset, size);
 }
 
 Task<Result<>> FileData::write_part(RetainedLock lock, uint64_t offset, ByteSpan data,

@@ -142,6 +142,7 @@ class Inode : public Serializable {
   ScratchJournal::FileBlocks journaled_blocks;  // The dirty blocks, until they are durable.
   uint64_t journaled_hole_count = 0;  // Those without an extent. Valid while there are any.
   SequentialRead sequential_read;
+  uint32_t part_read_count = 0;                       // Running calls of FileData::read_part().
   Reservation dirty_reservation;                      // For the dirty blocks and their nodes.
   std::shared_ptr<HoleReservation> hole_reservation;  // Null until the first reserve_blocks().
   // The same for the blocks that a snapshot retains. It treats them as holes, without a quota.

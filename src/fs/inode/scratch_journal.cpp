@@ -9,9 +9,6 @@
 namespace rollfs {
 namespace {
 
-// The number of files with their whole share that fill the journal.
-constexpr size_t kMinFileCount = 8;
-
 // The reader starts only after the writer has died, so only the compiler needs a barrier.
 void store_in_order(uint64_t& target, uint64_t value) {
   std::atomic_signal_fence(std::memory_order_seq_cst);

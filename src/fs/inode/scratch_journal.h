@@ -14,6 +14,8 @@ namespace rollfs {
 class ScratchJournal {
  public:
   static constexpr size_t kDefaultMemorySize = 64 * kMiB;
+  // The number of files with their whole share that fill the journal.
+  static constexpr size_t kMinFileCount = 8;
 
   // The index of the entry of each block of one file.
   using FileBlocks = std::map<uint64_t, uint32_t>;

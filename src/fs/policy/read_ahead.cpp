@@ -1,7 +1,8 @@
 #include "fs/policy/read_ahead.h"
 
+#include "disk/disk_pacer.h"
+#include "fs/inode/block_reader.h"
 #include "fs/policy/hint.h"
-#include "fs/snapshot/snapshot_id.h"
 
 namespace rollfs {
 namespace {
@@ -11,14 +12,6 @@ constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxLoadCount = 32;
 // How many windows ahead of the data the extent nodes are loaded.
 constexpr uint64_t kExtentWindowFactor = 8;
-
-// The guard keeps the blocks from being freed. There is none if a writer is waiting.
-LockGuard try_lock_blocks(const Volume& volume, InodeId id) {
-  return volume.locks.acquire_if_cached(
-      is_snapshot_inode(id) ? make_lock_name(LockType::kSnapshots, kSnapshotTableLock)
-                            : make_lock_name(LockType::kInode, id.number),
-      LockMode::kProtectedRead);
-}
 
 Task<> load_extents(LockedInode inode, uint64_t begin, uint64_t end) {
   std::ignore = co_await inode->extents.load(begin, end);  // As in ReadAhead::load().
@@ -63,7 +56,9 @@ Task<> ReadAhead::wait_for_loads(RecordNumber number, uint64_t begin, uint64_t e
 // The window is four times what was read in sequence, so a short sequence wastes little.
 void ReadAhead::start_loads(const std::shared_ptr<Inode>& inode, uint64_t end_block) {
   SequentialRead& state = inode->sequential_read;
-  const uint64_t window = std::min(4 * (end_block - state.first_block), max_window_);
+  const uint64_t paced_window = volume_.pacer.get_read_ahead_limit() / kBlockSize;
+  const uint64_t window =
+      std::min({4 * (end_block - state.first_block), max_window_, paced_window});
   const uint64_t file_end = divide_rounding_up(inode->get_fields().size, kBlockSize);
   const uint64_t load_size = std::clamp<uint64_t>(window / 2, 1, kMaxLoadBlockCount);
   const RecordNumber number = inode->get_id().number;

@@ -134,6 +134,11 @@ std::optional<TimePoint> DiskTarget::get_next_execution_time(const CommandQueue&
   return find_execution_time(queue);
 }
 
+bool DiskTarget::is_paused(const CommandQueue& queue, TimePoint now) const {
+  const std::shared_lock lock(mutex_);
+  return faults_.get_effective_faults(queue.identity_.label).pause_end > now;
+}
+
 std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& queue, TimePoint now,
                                                                 Random& random) {
   const std::optional<DiskRequestHeader> due_header = find_due_command(queue, now);

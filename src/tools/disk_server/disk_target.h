@@ -75,6 +75,7 @@ class DiskTarget {
   Result<> enqueue_command(CommandQueue& queue, DiskRequest request, TimePoint now, Random& random);
   // Returns when the next command can execute, unless the queue is empty.
   [[nodiscard]] std::optional<TimePoint> get_next_execution_time(const CommandQueue& queue) const;
+  [[nodiscard]] bool is_paused(const CommandQueue& queue, TimePoint now) const;
   // Executes one command if one is due. The caller syncs the image before it reports durability.
   std::optional<ExecutedCommand> execute_next_command(CommandQueue& queue, TimePoint now,
                                                       Random& random);

@@ -47,6 +47,12 @@ Result<> InitiatorSession::accept_request(const Buffer& frame) {
   }
   DiskRequest request = TRY(decode_disk_request(frame));
   const DiskRequestHeader header = request.header;
+  if (header.opcode == DiskOpcode::kPing) {
+    if (!queue_.is_closed() && !target_.is_paused(queue_, environment_.loop.get_time())) {
+      connection_.send(encode_disk_response(header.request_id, Buffer()));
+    }
+    return {};
+  }
   const Result<> queued = target_.enqueue_command(
       queue_, std::move(request), environment_.loop.get_time(), environment_.random);
   if (!queued) {
