@@ -40,6 +40,7 @@ class Trial:
         paths = sorted(directory.glob(f"*/{name}.json"), key=lambda path: int(path.parent.name))
         self.reports: list[Record] = [json.loads(path.read_text()) for path in paths]
         self.events = read_records(directory, f"{name}.events")
+        self.port_samples = read_records(directory, f"{name}.ports")
         self.mounts: list[Record] = [
             mount | {"machine": machine, "start_time": report.get("start_unix_time")}
             for machine, report in enumerate(self.reports)
@@ -53,6 +54,20 @@ class Trial:
             rate = sum(entry["achieved_rate"] for entry in parts)
             p50, p99 = (format_spread([p[key] for p in parts]) for key in ("p50_ms", "p99_ms"))
             print(f"  {part}: {rate:.0f}/s, p50 {p50}, p99 {p99}")
+
+    def print_disk_ports(self) -> None:
+        first_samples: dict[str, Record] = {}
+        for sample in self.port_samples:
+            first = first_samples.setdefault(sample["address"], sample)
+            if duration_s := sample["time"] - first["time"]:
+                reads, writes, read_bytes, written_bytes = (
+                    (sample[key] - first[key]) / duration_s
+                    for key in ("read_count", "write_count", "read_bytes", "written_bytes")
+                )
+                print(
+                    f"  disk port {sample['address']}: {reads + writes:.0f} commands/s,"
+                    f" {read_bytes / 1e6:.1f} MB/s read, {written_bytes / 1e6:.1f} MB/s written"
+                )
 
     def slice_timeline(
         self, node: int, key: str, start_time: float, end_time: float
@@ -168,6 +183,7 @@ def main() -> None:
         trial = Trial(options.directory, path.stem)
         if all("scratch" in report for report in trial.reports):
             trial.print_latencies()
+            trial.print_disk_ports()
             trial.print_effects()
         problems += trial.list_problems()
         faulty_nodes |= select_faulty_nodes(trial.events)

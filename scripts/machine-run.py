@@ -53,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("rollfs", help="the executable for the commands")
     add("output_directory", type=Path)
-    add("--disk", required=True, help="tcp://HOST:PORT of a stand-in with a new volume")
+    add("--disk", required=True, help="tcp://HOST:PORT[+HOST:PORT...] of a stand-in with a new volume")
     add("--machine-index", type=int, required=True)
     add("--machine-count", type=int, required=True)
     add("--nodes", type=int, default=2, help="mounts per machine (default 2)")
@@ -139,6 +139,16 @@ class MachineRun:
                 }
                 self.append_record("statuses.jsonl", record)
 
+    def sample_disk_ports(self, trial_name: str) -> None:
+        """On machine 0, record the counters of each port of the stand-in."""
+        if self.options.machine_index > 0:
+            return
+        for address in self.options.disk.removeprefix("tcp://").split("+"):
+            result = self.run_command("disk", "stats", f"tcp://{address}")
+            if result.returncode == 0:
+                record = {"address": address, "time": time.time(), **json.loads(result.stdout)}
+                self.append_record(f"{trial_name}.ports", record)
+
     def start_workload(
         self, name: str, command: list[object], ready_text: str, ready_count: int = 1
     ) -> subprocess.Popen[bytes]:
@@ -195,6 +205,7 @@ class MachineRun:
         command += [] if options.history_interval else ["--keep-files"]
         farm = self.start_workload(name, command, "files/s for", 2 if options.warm_up else 1)
         start_time = time.time()
+        self.sample_disk_ports(name)
         with ThreadPoolExecutor(max(1, len(events) * options.nodes)) as executor:
             futures = []
             for event in events:
@@ -209,6 +220,8 @@ class MachineRun:
                         )
             for future in futures:
                 future.result()
+        time.sleep(max(0.0, start_time + options.duration - time.time()))
+        self.sample_disk_ports(name)
         farm.wait()
 
     def start_history(self) -> subprocess.Popen[bytes]:

@@ -204,13 +204,16 @@ class ClusterParser {
         ->check(CLI::Range(1U, kNewestFormat));
     add_parsed_option(up, "--disk-latency", options.disk_latency, parse_duration,
                       "Added to each disk command (default 500us)");
+    up.add_option("--disk-ports", options.disk_port_count,
+                  "Number of disk servers of a new volume (default 1)")
+        ->check(CLI::Range(1U, kMaxPortCount));
     add_limit_options(up, "--disk-", options.disk_limits);
     add_parsed_option(up, "--network-rtt", options.network_round_trip, parse_duration,
                       "Added to each round trip between nodes (default 200us)");
     up.add_option("--disk", options.remote_disk_url,
                   "tcp://HOST:PORT of a running stand-in with a volume, instead of a new one")
         ->excludes("--size", "--acl", "--format", "--disk-latency", "--disk-bandwidth",
-                   "--disk-iops");
+                   "--disk-iops", "--disk-ports");
     up.add_option("--first-node", options.first_node,
                   "Number in the name of node 0, so that the names differ between machines")
         ->needs("--disk")

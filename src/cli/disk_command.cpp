@@ -120,6 +120,15 @@ void add_disk_command(CLI::App& app, CommandAction& action) {
   add_parsed_option(*command, "--jitter", options->jitter, parse_duration,
                     "Maximum additional random delay of every command");
   add_limit_options(*command, "--", options->limits);
+  PortRole& role = options->geometry.role;
+  CLI::Option* port_count = command->add_option_function<uint32_t>(
+      "--port-count", [&role](uint32_t count) { role.count = count; },
+      "Number of servers that share the disk; clients list them as tcp://HOST:PORT+HOST:PORT");
+  command
+      ->add_option_function<uint32_t>(
+          "--port-index", [&role](uint32_t index) { role.index = index; },
+          "Position of this server in that list, from 0")
+      ->needs(port_count);
   command
       ->add_option("--threads", options->thread_count,
                    "Threads for small commands, and as many again for bulk transfers")

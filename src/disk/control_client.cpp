@@ -58,9 +58,13 @@ Task<Result<>> DiskControlClient::hold_write(PathFailure failure, uint64_t min_o
 }
 
 Task<Result<uint64_t>> DiskControlClient::release_writes() {
-  const Buffer payload =
+  uint64_t write_count = 0;
+  const std::vector<Buffer> payloads =
       CO_TRY(co_await execute_command({.opcode = DiskOpcode::kReleaseWrites}, {}));
-  co_return ByteReader(payload.get_span()).read<Le64>().value();
+  for (const Buffer& payload : payloads) {
+    write_count += ByteReader(payload.get_span()).read<Le64>();
+  }
+  co_return write_count;
 }
 
 Task<Result<>> DiskControlClient::add_unreadable_sector(uint64_t offset) {
@@ -81,21 +85,31 @@ Task<Result<>> DiskControlClient::grow_disk(uint64_t size) {
 }
 
 Task<Result<DiskStatistics>> DiskControlClient::get_statistics() {
-  const Buffer payload =
+  DiskStatistics sum;
+  const std::vector<Buffer> payloads =
       CO_TRY(co_await execute_command({.opcode = DiskOpcode::kGetStatistics}, {}));
-  co_return decode_disk_statistics(payload.get_span());
+  for (const Buffer& payload : payloads) {
+    add_port_statistics(sum, CO_TRY(decode_disk_statistics(payload.get_span())));
+  }
+  co_return sum;
 }
 
-Task<Result<Buffer>> DiskControlClient::execute_command(DiskRequestHeader header,
-                                                        std::string label) {
-  const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(url_, key_file_));
-  const DiskConnection control =
-      CO_TRY(co_await connect_to_disk(environment_, endpoint, {.lane = DiskLane::kControl}));
-  control.connection->send(encode_disk_request(header, {Buffer::copy_from(as_bytes(label))}));
-  const Buffer frame = CO_TRY(co_await run_with_timeout(environment_.loop, kControlResponseTimeout,
-                                                        control.connection->receive()));
-  DiskResponse response = CO_TRY(decode_disk_response(frame));
-  co_return std::move(response.result);
+Task<Result<std::vector<Buffer>>> DiskControlClient::execute_command(DiskRequestHeader header,
+                                                                     std::string label) {
+  std::vector<DiskEndpoint> endpoints = CO_TRY(resolve_disk_endpoints(url_, key_file_));
+  // Clients take the size from port 0, so that one grows last.
+  std::ranges::reverse(endpoints);
+  std::vector<Buffer> payloads;
+  for (const DiskEndpoint& endpoint : endpoints) {
+    const DiskConnection control =
+        CO_TRY(co_await connect_to_disk(environment_, endpoint, {.lane = DiskLane::kControl}));
+    control.connection->send(encode_disk_request(header, {Buffer::copy_from(as_bytes(label))}));
+    const Buffer frame = CO_TRY(co_await run_with_timeout(
+        environment_.loop, kControlResponseTimeout, control.connection->receive()));
+    const DiskResponse response = CO_TRY(decode_disk_response(frame));
+    payloads.push_back(CO_TRY(response.result));
+  }
+  co_return payloads;
 }
 
 Task<Result<>> DiskControlClient::inject_fault(DiskRequestHeader header, std::string label) {

@@ -11,6 +11,7 @@ namespace rollfs {
 
 // Each call makes its own connection and returns once the fault is in effect. A `label` selects
 // the present and future initiators with that DeviceOptions::label; an empty one selects all.
+// A call applies to every port in the URL, which may be only some of those of the stand-in.
 class DiskControlClient {
  public:
   // `url` and `key_file` are as for open_block_device().
@@ -47,10 +48,12 @@ class DiskControlClient {
   Task<Result<>> clear_sector_faults();
   // Makes the disk `size` bytes large, and closes every connection, so that its client learns that.
   Task<Result<>> grow_disk(uint64_t size);
+  // Adds up the counters of the ports, except for the initiators.
   Task<Result<DiskStatistics>> get_statistics();
 
  private:
-  Task<Result<Buffer>> execute_command(DiskRequestHeader header, std::string label);
+  // Returns the result of each port.
+  Task<Result<std::vector<Buffer>>> execute_command(DiskRequestHeader header, std::string label);
   Task<Result<>> inject_fault(DiskRequestHeader header, std::string label);
 
   Environment environment_;

@@ -1,6 +1,7 @@
 // Counters of the disk stand-in.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -39,5 +40,14 @@ inline constexpr auto kDiskStatisticsFields = std::to_array<DiskStatisticsField>
     {"power_loss_count", &DiskStatistics::power_loss_count},
     {"initiator_count", &DiskStatistics::initiator_count},
 });
+
+// An initiator is connected to every port, so it counts once.
+inline void add_port_statistics(DiskStatistics& sum, const DiskStatistics& port) {
+  const uint64_t initiator_count = std::max(sum.initiator_count, port.initiator_count);
+  for (const auto& [name, counter] : kDiskStatisticsFields) {
+    sum.*counter += port.*counter;
+  }
+  sum.initiator_count = initiator_count;
+}
 
 }  // namespace rollfs

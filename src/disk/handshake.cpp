@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sodium.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <cstdlib>
 
 #include "base/file_descriptor.h"
@@ -11,6 +12,7 @@
 namespace rollfs {
 namespace {
 
+constexpr std::string_view kScheme = "tcp://";
 constexpr size_t kMinKeyFileSize = 16;
 constexpr size_t kMaxKeyFileSize = 4 * kKiB;
 // Prefixes of the authenticated bytes, so that one side's message is never valid as the other's.
@@ -80,11 +82,12 @@ Task<Result<DiskConnection>> log_in(Environment environment, DiskEndpoint endpoi
       CO_TRY(verify_message(endpoint.key, kServerRole, login.nonce, payload.get_span()));
   ByteReader reader(verified);
   const auto description = reader.read<DiskDescription>();
+  const PortRole role = reader.get_remaining().empty() ? PortRole() : reader.read<PortRole>();
   if (!reader.is_complete() || description.sector_size == 0) {
     co_return make_error(EPROTO, "malformed disk description of {} bytes", verified.size());
   }
   connection->set_frame_size_limit(kMaxDiskFrameSize);
-  co_return DiskConnection{std::move(connection), description};
+  co_return DiskConnection{std::move(connection), description, role};
 }
 
 }  // namespace
@@ -113,8 +116,7 @@ Result<DiskAccessKey> load_disk_access_key(std::string key_file) {
   return key;
 }
 
-Result<DiskEndpoint> resolve_disk_endpoint(const std::string& url, const std::string& key_file) {
-  constexpr std::string_view kScheme = "tcp://";
+Result<std::vector<Address>> parse_disk_url(std::string_view url) {
   if (url.starts_with('/')) {
     return make_error(ENOTSUP, "disk {}: block devices are not supported yet; use tcp://HOST:PORT",
                       url);
@@ -122,9 +124,34 @@ Result<DiskEndpoint> resolve_disk_endpoint(const std::string& url, const std::st
   if (!url.starts_with(kScheme)) {
     return make_error(EINVAL, "invalid disk '{}': expected tcp://HOST:PORT", url);
   }
-  Address address = TRY(parse_address(std::string_view(url).substr(kScheme.size())));
+  std::vector<std::string> parts;
+  boost::split(parts, url.substr(kScheme.size()), [](char letter) { return letter == '+'; });
+  std::vector<Address> addresses;
+  addresses.reserve(parts.size());
+  for (const std::string& part : parts) {
+    addresses.push_back(TRY(parse_address(part)));
+  }
+  return addresses;
+}
+
+std::string format_disk_url(std::span<const Address> addresses) {
+  std::string url(kScheme);
+  for (const Address& address : addresses) {
+    url += (&address == addresses.data() ? "" : "+") + address.to_string();
+  }
+  return url;
+}
+
+Result<std::vector<DiskEndpoint>> resolve_disk_endpoints(const std::string& url,
+                                                         const std::string& key_file) {
+  const std::vector<Address> addresses = TRY(parse_disk_url(url));
   const DiskAccessKey key = TRY(load_disk_access_key(key_file));
-  return DiskEndpoint{std::move(address), key};
+  std::vector<DiskEndpoint> endpoints;
+  endpoints.reserve(addresses.size());
+  for (const Address& address : addresses) {
+    endpoints.push_back({address, key});
+  }
+  return endpoints;
 }
 
 Task<Result<DiskConnection>> connect_to_disk(Environment environment, DiskEndpoint endpoint,
@@ -161,8 +188,14 @@ Task<Result<VerifiedDiskLogin>> receive_disk_login(Connection& connection, Rando
 }
 
 Buffer encode_disk_login_result(const DiskAccessKey& key, const VerifiedDiskLogin& login,
-                                const DiskDescription& description) {
-  return sign_message(key, kServerRole, login.client_nonce, as_bytes(description));
+                                const DiskDescription& description, PortRole role) {
+  Bytes message;
+  append_packed(message, description);
+  // A client that does not know several ports then refuses the login.
+  if (role != PortRole()) {
+    append_packed(message, role);
+  }
+  return sign_message(key, kServerRole, login.client_nonce, message);
 }
 
 }  // namespace rollfs

@@ -21,7 +21,11 @@ struct DiskEndpoint {
   DiskAccessKey key{};
 };
 
-Result<DiskEndpoint> resolve_disk_endpoint(const std::string& url, const std::string& key_file);
+// `url` is tcp://HOST:PORT, followed by +HOST:PORT for each further port of the stand-in.
+Result<std::vector<Address>> parse_disk_url(std::string_view url);
+std::string format_disk_url(std::span<const Address> addresses);
+Result<std::vector<DiskEndpoint>> resolve_disk_endpoints(const std::string& url,
+                                                         const std::string& key_file);
 
 struct DiskClientIdentity {
   InitiatorId initiator{};
@@ -32,6 +36,7 @@ struct DiskClientIdentity {
 struct DiskConnection {
   std::unique_ptr<Connection> connection;
   DiskDescription description;
+  PortRole role;
 };
 
 // Connects and logs in within kDiskHandshakeTimeout. On success, no command of an earlier
@@ -49,6 +54,6 @@ Task<Result<VerifiedDiskLogin>> receive_disk_login(Connection& connection, Rando
                                                    DiskAccessKey key);
 // Returns the payload of the response that accepts `login`.
 Buffer encode_disk_login_result(const DiskAccessKey& key, const VerifiedDiskLogin& login,
-                                const DiskDescription& description);
+                                const DiskDescription& description, PortRole role);
 
 }  // namespace rollfs

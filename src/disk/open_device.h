@@ -23,9 +23,9 @@ inline bool is_disk_url(std::string_view location) {
   return location.find("://") != std::string_view::npos;
 }
 
-// Opens tcp://HOST:PORT as a new initiator. Fails if the server refuses the connection or does not
-// answer in 5 s. Afterward the device reconnects and reissues its commands for as long as it
-// exists, and retries transient I/O errors a bounded number of times before it reports EIO.
+// Opens tcp://HOST:PORT[+HOST:PORT...] as a new initiator. Fails if a server refuses the connection
+// or does not answer in 5 s. Afterward the device reconnects and reissues its commands for as long
+// as it exists, and retries transient I/O errors a bounded number of times before it reports EIO.
 // Opens a path as open_kernel_device() describes.
 //
 // Only the thread of `environment` may use the device. Cancel its commands before destroying it.

@@ -65,6 +65,21 @@ Result<std::vector<ReservationKey>> decode_reservation_keys(ByteSpan payload) {
   return keys;
 }
 
+Buffer encode_reservation_copy(const ReservationCopy& copy) {
+  Bytes payload;
+  append_packed(payload, Le64(copy.generation));
+  append_bytes(payload, copy.table.get_span());
+  return Buffer::copy_from(payload);
+}
+
+Result<std::optional<ReservationCopy>> decode_reservation_copy(const Buffer& payload) {
+  if (payload.empty()) {
+    return std::nullopt;
+  }
+  auto [generation, table] = TRY(split_frame<Le64>(payload));
+  return ReservationCopy{generation, std::move(table)};
+}
+
 Buffer encode_disk_statistics(const DiskStatistics& statistics) {
   Bytes payload;
   for (const auto& [name, field] : kDiskStatisticsFields) {

@@ -5,6 +5,7 @@
 
 #include "disk/block_device.h"
 #include "disk/disk_statistics.h"
+#include "disk/port_role.h"
 
 namespace rollfs {
 
@@ -42,6 +43,9 @@ enum class DiskOpcode : uint8_t {
   kReadKeys = 20,
   kReadReservation = 21,
   kPing = 22,  // Answered ahead of the queued commands, and not at all during a pause.
+  // Only for a stand-in with several ports.
+  kExportReservations = 23,
+  kImportReservations = 24,
   // Only on DiskLane::kControl.
   kPause = 32,
   kSetDiskLost = 33,
@@ -85,7 +89,8 @@ struct DiskLogin {
 };
 static_assert(sizeof(DiskLogin) == 33);
 
-// The third frame is a response, whose payload is a DiskAuthenticator and this struct.
+// The third frame is a response, whose payload is a DiskAuthenticator, this struct, and the
+// PortRole if there are several ports.
 struct DiskDescription {
   Le64 image_id = 0;
   Le64 size = 0;
@@ -120,6 +125,12 @@ struct DiskResponse {
   Result<Buffer> result;
 };
 
+// The reservation table of the authority, which clients pass to the other ports.
+struct ReservationCopy {
+  uint64_t generation = 0;  // Increases with each change.
+  Buffer table;
+};
+
 constexpr bool is_write_opcode(DiskOpcode opcode) {
   return opcode == DiskOpcode::kWrite || opcode == DiskOpcode::kWriteDurable;
 }
@@ -134,6 +145,9 @@ Result<DiskResponse> decode_disk_response(const Buffer& frame);
 
 Buffer encode_reservation_keys(std::span<const ReservationKey> keys);
 Result<std::vector<ReservationKey>> decode_reservation_keys(ByteSpan payload);
+Buffer encode_reservation_copy(const ReservationCopy& copy);
+// An empty payload has no copy.
+Result<std::optional<ReservationCopy>> decode_reservation_copy(const Buffer& payload);
 Buffer encode_disk_statistics(const DiskStatistics& statistics);
 Result<DiskStatistics> decode_disk_statistics(ByteSpan payload);
 

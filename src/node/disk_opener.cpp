@@ -1,3 +1,4 @@
+#include "disk/handshake.h"
 #include "disk/open_device.h"
 #include "node/node_options.h"
 #include "runtime/combinators.h"
@@ -6,15 +7,14 @@
 namespace rollfs {
 namespace {
 
-constexpr std::string_view kNetworkScheme = "tcp://";
 constexpr Duration kConnectTimeout = 5s;
 
 // The interface that reaches the disk is the best guess at one that the other nodes reach.
 Task<Result<std::string>> find_local_host(Environment environment, std::string location) {
-  if (!location.starts_with(kNetworkScheme)) {
+  if (!is_disk_url(location)) {
     co_return find_host_address();
   }
-  const Address address = CO_TRY(parse_address(location.substr(kNetworkScheme.size())));
+  const Address address = CO_TRY(parse_disk_url(location)).front();
   const auto connection = CO_TRY(co_await run_with_timeout(environment.loop, kConnectTimeout,
                                                            environment.network.connect(address)));
   co_return connection->get_local_address().host;

@@ -22,7 +22,7 @@ TEST(DiskLoginLimitTest, ClosesConnectionsAboveLimitUntilSilentOnesTimeOut) {
   SimulatedDisk disk(*simulator);
   SimulatedProcess& client = simulator->add_process("client");
   const Environment environment = client.get_environment();
-  const DiskEndpoint endpoint = resolve_disk_endpoint(disk.get_url(), {}).value();
+  const DiskEndpoint endpoint = resolve_disk_endpoints(disk.get_url(), {}).value().front();
   std::vector<std::unique_ptr<Connection>> challenged;
   std::vector<Task<Result<>>> attempts;
   while (attempts.size() < kLimit + 100) {

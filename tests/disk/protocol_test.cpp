@@ -55,7 +55,7 @@ TEST(DiskWireFormatTest, MatchesGoldenBytes) {
 class MalformedRequestTest : public testing::Test, public DiskFixture {
  public:
   std::unique_ptr<Connection> log_in(DiskLane lane) {
-    const DiskEndpoint endpoint = resolve_disk_endpoint(disk.get_url(), {}).value();
+    const DiskEndpoint endpoint = resolve_disk_endpoints(disk.get_url(), {}).value().front();
     return run_on_first(connect_to_disk(first_process.get_environment(), endpoint, {.lane = lane}))
         .value()
         .connection;
@@ -114,7 +114,7 @@ TEST_F(MalformedRequestTest, ExceedingTheWindowClosesTheConnection) {
 }
 
 TEST_F(MalformedRequestTest, CommandInsteadOfALoginIsRefused) {
-  const Address address = resolve_disk_endpoint(disk.get_url(), {}).value().address;
+  const Address address = resolve_disk_endpoints(disk.get_url(), {}).value().front().address;
   const std::unique_ptr<Connection> connection =
       run_on_first(first_process.get_environment().network.connect(address)).value();
   ASSERT_OK(run_on_first(connection->receive()));

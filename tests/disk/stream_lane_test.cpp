@@ -61,7 +61,7 @@ TEST_F(StreamLaneTest, RegistrationWaitsForTheCancelledWritesOfEveryLane) {
 // Answers every request as a read of zeros.
 Task<> serve_reads(std::unique_ptr<Connection> connection, VerifiedDiskLogin login) {
   connection->send(encode_disk_response(
-      0, encode_disk_login_result({}, login, {.size = kGiB, .sector_size = kTestSectorSize})));
+      0, encode_disk_login_result({}, login, {.size = kGiB, .sector_size = kTestSectorSize}, {})));
   while (const Result<Buffer> frame = co_await connection->receive()) {
     const DiskRequestHeader header = decode_disk_request(*frame)->header;
     connection->send(encode_disk_response(header.request_id, Buffer::copy_from({}, header.size)));

@@ -3,6 +3,7 @@
 #include "disk/handshake.h"
 #include "fuzz_targets/fuzz_target.h"
 #include "sim_disk/simulated_disk.h"
+#include "tools/disk_server/reservation_table.h"
 
 namespace rollfs {
 namespace {
@@ -11,6 +12,10 @@ constexpr uint64_t kSectorSize = 512;
 
 class DiskConnectionRun {
  public:
+  // The frames go to the last port.
+  explicit DiskConnectionRun(uint32_t port_count)
+      : disk_(*simulator_, {.size = 64 * kKiB, .jitter = 0s, .port_count = port_count}) {}
+
   // Without a `lane`, the frames take the place of the login.
   Result<> send_frames(std::optional<DiskLane> lane, ByteSpan input) {
     const auto connection = TRY(simulator_->run_task(client_, open_connection(lane)));
@@ -34,7 +39,7 @@ class DiskConnectionRun {
  private:
   Task<Result<std::unique_ptr<Connection>>> open_connection(std::optional<DiskLane> lane) {
     const Environment environment = client_.get_environment();
-    const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoint(disk_.get_url(), {}));
+    const DiskEndpoint endpoint = CO_TRY(resolve_disk_endpoints(disk_.get_url(), {})).back();
     if (!lane) {
       co_return co_await environment.network.connect(endpoint.address);
     }
@@ -44,12 +49,13 @@ class DiskConnectionRun {
   }
 
   std::unique_ptr<Simulator> simulator_ = Simulator::create(1);
-  SimulatedDisk disk_{*simulator_, {.size = 64 * kKiB, .jitter = 0s}};
+  SimulatedDisk disk_;
   SimulatedProcess& client_ = simulator_->add_process("client");
 };
 
-FuzzTarget make_lane_target(std::optional<DiskLane> lane, std::vector<Bytes> seeds) {
-  return {[lane](ByteSpan input) { return DiskConnectionRun().send_frames(lane, input); },
+FuzzTarget make_lane_target(std::optional<DiskLane> lane, std::vector<Bytes> seeds,
+                            uint32_t port_count = 1) {
+  return {[=](ByteSpan input) { return DiskConnectionRun(port_count).send_frames(lane, input); },
           std::move(seeds)};
 }
 
@@ -66,10 +72,15 @@ FuzzTarget make_disk_connection_target() {
       join_records({encode_command(kWrite, 0, kSectorSize), encode_command(kRead, 0, kSectorSize),
                     encode_command(kFlush), encode_command(kWriteDurable, kSectorSize, kSectorSize),
                     encode_command(kDiscard, 0, kSectorSize)});
-  const Bytes reservations =
-      join_records({encode_command(kRegister, 7), encode_command(kReserve),
-                    encode_command(kReadKeys), encode_command(kReadReservation),
-                    encode_command(kPreemptAndAbort, 7), encode_command(kUnregister)});
+  const Bytes reservations = join_records(
+      {encode_command(kRegister, 7), encode_command(kReserve), encode_command(kReadKeys),
+       encode_command(kReadReservation), encode_command(kExportReservations), encode_command(kPing),
+       encode_command(kPreemptAndAbort, 7), encode_command(kUnregister)});
+  ReservationTable table;
+  CHECK(table.apply_change({}, {1, kRegister, 7}));
+  const Bytes copy = table.encode();
+  const Bytes import =
+      concatenate_bytes(DiskRequestHeader{1, kImportReservations, 0, copy.size()}, copy);
   const Bytes login = concatenate_bytes(DiskAuthenticator{}, DiskLogin{}, uint8_t{'a'});
   return combine_targets({
       make_lane_target(DiskLane::kSmall, {transfers, reservations}),
@@ -77,7 +88,8 @@ FuzzTarget make_disk_connection_target() {
                        {encode_command(kPause, 1), encode_command(kSetDiskLost, 1),
                         encode_command(kSetErrorRate, 1), encode_command(kSetLatency, 1, 1),
                         encode_command(kInjectPowerLoss), encode_command(kGetStatistics),
-                        encode_command(kGrow, kMiB)}),
+                        encode_command(kGrow, kMiB), encode_command(kSetLimits, 1, 1)}),
+      make_lane_target(DiskLane::kSmall, {join_records({import})}, /*port_count=*/2),
       make_lane_target(std::nullopt, {join_records({login, transfers})}),
   });
 }

@@ -76,7 +76,7 @@ class BackupTest : public ClusterFixture {
         ClusterDirectory::open(get_directory(), ClusterDirectory::Access::kShared).value();
     auto copy = ClusterDirectory::open_or_create(get_copy_directory()).value();
     ASSERT_OK(copy.store_configuration(cluster.get_configuration()));
-    const Service disk = cluster.get_disk();
+    const Service disk = cluster.get_disk_ports().front();
     disk.send_signal(read_process_table(), SIGSTOP);
     EXPECT_TRUE(wait_until([&] { return disk.is_paused(read_process_table()); }, kRecoveryTimeout));
     run_without_descriptors([&] {

@@ -29,6 +29,26 @@ TEST_F(ClusterCommandTest, CreatesDefaultVolumeAndReusesIt) {
   EXPECT_EQ(read_file(get_path(0, "file")), "data");
 }
 
+TEST_F(ClusterCommandTest, DiskWithSeveralPortsSurvivesARecoveryAndARestart) {
+  ASSERT_TRUE(start_cluster(2, "--size 64G --disk-ports 3"));
+  const std::string data(16 * kMiB, 'x');
+  write_file(get_path(1, "file"), data);
+  ASSERT_TRUE(apply_node_action(1, "kill"));
+  EXPECT_TRUE(read_file(get_path(0, "file")) == data);
+  const auto counters = nlohmann::json::parse(run_cluster_command("disk-stats").output);
+  EXPECT_GE(counters.at("read_bytes"), data.size());
+  EXPECT_EQ(stop_and_check_cluster().at("file_count"), 1);
+  EXPECT_EQ(count_processes(), 0);
+
+  EXPECT_TRUE(has_failed_with(run_cluster_command("up", "--nodes 1 --disk-ports 2"), "has 3"));
+  const std::string image = (get_directory() / "image-1").string();
+  EXPECT_TRUE(
+      has_failed_with(run_rollfs("disk serve " + image + " --size 64G --listen 127.0.0.1:0"),
+                      "belongs to port 1 of 3"));
+  ASSERT_TRUE(start_cluster(1, ""));
+  EXPECT_TRUE(read_file(get_path(0, "file")) == data);
+}
+
 TEST_F(ClusterCommandTest, StatusDescribesNodeAndMembers) {
   ASSERT_TRUE(start_cluster(2));
   ASSERT_TRUE(wait_for_members(0, 2));

@@ -182,7 +182,9 @@ class ClusterSimulation {
       TRY(run_episode(configuration_.orphan_batch_size > 0 && episode == orphan_episode));
     }
     TRY(stop_clients());
-    cluster_.get_disk().get_sector_faults().clear_faults();
+    if (configuration_.has_medium_faults) {
+      cluster_.get_disk().get_sector_faults().clear_faults();
+    }
     cluster_.get_disk().release_writes();
     TRY(read_final_state());
     TRY(finish_snapshots());
@@ -648,6 +650,13 @@ Result<uint64_t> run_congested_simulation(uint64_t seed) {
   configuration.cluster.disk.limits.byte_count = 8 * kMiB;
   configuration.has_quotas = seed % 3 == 1;
   configuration.has_snapshots = seed % 3 == 2;
+  configuration.orphan_batch_size = 0;
+  return ClusterSimulation(configuration).run();
+}
+
+Result<uint64_t> run_striped_simulation(uint64_t seed) {
+  Configuration configuration = choose_configuration(seed);
+  configuration.cluster.disk.port_count = 2 + (seed % 3);
   configuration.orphan_batch_size = 0;
   return ClusterSimulation(configuration).run();
 }

@@ -30,6 +30,8 @@ Result<uint64_t> run_throttled_simulation(uint64_t seed);
 // As run_cluster_simulation(), on a disk with so little bandwidth that the nodes pace their data.
 // A third of the seeds each have quotas and snapshots.
 Result<uint64_t> run_congested_simulation(uint64_t seed);
+// As run_cluster_simulation(), on a stand-in with several ports.
+Result<uint64_t> run_striped_simulation(uint64_t seed);
 // As run_cluster_simulation(), close to the limits of two quotas, which no grant may exceed.
 Result<uint64_t> run_quota_simulation(uint64_t seed);
 // The same, but every mount has the model of the kernel's caches, which ignores `ignored_callback`.

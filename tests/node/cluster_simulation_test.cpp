@@ -91,6 +91,14 @@ TEST(ClusterSimulationTest, KeepsItsPromisesOnACongestedDisk) {
   EXPECT_GT(probes.get_count("disk.transfer_delayed"), 0);
 }
 
+TEST(ClusterSimulationTest, KeepsItsPromisesOnADiskWithSeveralPorts) {
+  const SeedSelection selection(1, 2);
+  for (const uint64_t seed : selection.get_seeds()) {
+    EXPECT_OK(run_striped_simulation(seed)) << "seed " << seed;
+    EXPECT_OK(run_striped_simulation(kFirstUpgradeSeed + seed)) << "upgrades with seed " << seed;
+  }
+}
+
 TEST(ClusterSimulationTest, KeepsItsQuotasUnderRandomFaults) {
   const ProbeCounter probes;
   const SeedSelection selection(1, 4);

@@ -22,6 +22,7 @@ struct SimulatedDiskOptions {
   Duration jitter = 200us;  // Reorders concurrent commands.
   std::string host = "disk";
   PortLimits limits;
+  uint32_t port_count = 1;  // All are on `host`.
 };
 
 // Unwritten and discarded space holds arbitrary bytes that depend on the seed of the simulator.
@@ -41,18 +42,21 @@ class SimulatedDisk {
   // The faults of DiskControlClient, which take effect at once.
   void pause_commands(Duration duration, const std::string& label = {});
   void set_disk_lost(bool is_lost, const std::string& label = {});
+  void set_port_lost(size_t port_index, bool is_lost, const std::string& label);
   void set_error_rate(double error_rate, const std::string& label = {});
   void set_latency(Duration latency, Duration jitter);
   void set_path_latency(Duration latency, const std::string& label = {});
   void set_limits(PortLimits limits);
   void inject_power_loss();
-  void hold_write(const std::string& label, WriteHold hold);
+  void hold_write(const std::string& label, const WriteHold& hold);
   size_t release_writes();
   [[nodiscard]] std::vector<ImageRange> list_held_ranges() const;
-  // Unreadable sectors and dropped writes. Their offsets do not follow redirections.
+  // Unreadable sectors and dropped writes. Their offsets do not follow redirections. Requires one
+  // port.
   [[nodiscard]] SectorFaults& get_sector_faults();
   void grow_disk(uint64_t size);
   [[nodiscard]] DiskStatistics get_statistics() const;
+  [[nodiscard]] DiskStatistics get_port_statistics(size_t port_index) const;
 
   [[nodiscard]] std::vector<ReservationKey> get_registered_keys() const;
   [[nodiscard]] std::optional<ReservationKey> get_reservation_key() const;

@@ -6,13 +6,14 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "disk/handshake.h"
 #include "tools/cluster/text_file.h"
 
 namespace rollfs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterConfiguration, node_count, volume_size,
                                                 is_formatted, binary, mount_options,
-                                                remote_disk_url, first_node)
+                                                remote_disk_url, disk_port_count, first_node)
 
 namespace {
 
@@ -21,6 +22,10 @@ constexpr std::string_view kConfigurationFile = "run/cluster.json";
 
 bool has_configuration(const std::filesystem::path& path) {
   return ::access((path / kConfigurationFile).c_str(), F_OK) == 0;
+}
+
+std::string add_port_suffix(std::string_view name, size_t port_index) {
+  return port_index == 0 ? std::string(name) : fmt::format("{}-{}", name, port_index);
 }
 
 Result<> create_directory_tree(const std::filesystem::path& path) {
@@ -64,6 +69,10 @@ Result<> ClusterDirectory::store_configuration(const ClusterConfiguration& confi
                            nlohmann::json(configuration).dump(2) + "\n");
 }
 
+std::filesystem::path ClusterDirectory::get_image_path(size_t port_index) const {
+  return path_ / add_port_suffix("image", port_index);
+}
+
 std::filesystem::path ClusterDirectory::get_log_path(std::string_view name) const {
   return path_ / fmt::format("logs/{}.log", name);
 }
@@ -90,6 +99,15 @@ std::string ClusterDirectory::get_node_name(NodeIndex index) const {
   return fmt::format("node-{}", configuration_.first_node + index);
 }
 
+std::vector<Service> ClusterDirectory::get_disk_ports() const {
+  std::vector<Service> ports;
+  ports.reserve(configuration_.disk_port_count);
+  for (size_t index = 0; index < configuration_.disk_port_count; ++index) {
+    ports.push_back(get_service(add_port_suffix("disk", index)));
+  }
+  return ports;
+}
+
 Service ClusterDirectory::get_node(NodeIndex index) const {
   return get_service(get_node_name(index));
 }
@@ -107,12 +125,17 @@ Result<std::string> ClusterDirectory::get_disk_url() const {
   if (!configuration_.remote_disk_url.empty()) {
     return configuration_.remote_disk_url;
   }
-  const Service disk = get_disk();
-  std::optional<std::string> url = disk.find_log_line(kDiskReadyPrefix);
-  if (!url || !disk.is_running(read_process_table())) {
-    return make_error(ESRCH, "the disk of the cluster in {} is not running", path_.string());
+  const ProcessTable processes = read_process_table();
+  std::vector<Address> addresses;
+  for (const Service& port : get_disk_ports()) {
+    const std::optional<std::string> url = port.find_log_line(kDiskReadyPrefix);
+    if (!url || !port.is_running(processes)) {
+      return make_error(ESRCH, "the {} of the cluster in {} is not running", port.get_name(),
+                        path_.string());
+    }
+    addresses.push_back(TRY(parse_disk_url(*url)).front());
   }
-  return std::move(*url);
+  return format_disk_url(addresses);
 }
 
 Result<ClusterDirectory> ClusterDirectory::lock_directory(const std::filesystem::path& path,

@@ -17,7 +17,8 @@ struct ClusterConfiguration {
   std::string binary;
   std::string mount_options;
   std::string remote_disk_url;  // Empty if the cluster runs its own stand-in.
-  size_t first_node = 0;        // The number in the name of the node with index 0.
+  uint32_t disk_port_count = 1;
+  size_t first_node = 0;  // The number in the name of the node with index 0.
 };
 
 // Holds a lock on the directory for as long as it exists.
@@ -36,7 +37,7 @@ class ClusterDirectory {
   Result<> store_configuration(const ClusterConfiguration& configuration);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] std::filesystem::path get_image_path() const { return path_ / "image"; }
+  [[nodiscard]] std::filesystem::path get_image_path(size_t port_index = 0) const;
   [[nodiscard]] std::filesystem::path get_log_path(std::string_view name) const;
   [[nodiscard]] std::filesystem::path get_mountpoint(NodeIndex index) const;
 
@@ -45,7 +46,7 @@ class ClusterDirectory {
   // Returns the name of the node's log, which is also its label at the disk.
   [[nodiscard]] std::string get_node_name(NodeIndex index) const;
 
-  [[nodiscard]] Service get_disk() const { return get_service("disk"); }
+  [[nodiscard]] std::vector<Service> get_disk_ports() const;
   [[nodiscard]] Service get_node(NodeIndex index) const;
   [[nodiscard]] std::vector<Service> get_nodes(const NodeIndexes& indexes) const;
   // Fails if the cluster's own stand-in is not running.

@@ -84,18 +84,29 @@ Result<> unmount_nodes(const ClusterDirectory& cluster, const NodeIndexes& index
 // Returns the URL of the disk.
 Result<std::string> start_disk(const ClusterDirectory& cluster, const std::string& binary,
                                Duration latency) {
-  // The server can have executed a `grow-disk` that has failed for lack of its reply.
-  const uint64_t size = std::max(cluster.get_configuration().volume_size,
-                                 read_file_image_size(cluster.get_image_path()).value_or(0));
-  Service disk = cluster.get_disk();
-  TRY(disk.start({binary, "disk", "serve", cluster.get_image_path(), "--size", std::to_string(size),
-                  "--listen", "127.0.0.1:0", "--latency", format_duration(latency)}));
-  TRY(wait_for_log_line({&disk, 1}, kDiskReadyPrefix, kStartTimeout));
+  std::vector<Service> ports = cluster.get_disk_ports();
+  for (size_t index = 0; index < ports.size(); ++index) {
+    const std::filesystem::path image_path = cluster.get_image_path(index);
+    // The server can have executed a `grow-disk` that has failed for lack of its reply.
+    const uint64_t size = std::max(cluster.get_configuration().volume_size,
+                                   read_file_image_size(image_path).value_or(0));
+    CommandLine command{binary,      "disk",
+                        "serve",     image_path,
+                        "--size",    std::to_string(size),
+                        "--listen",  "127.0.0.1:0",
+                        "--latency", format_duration(latency)};
+    if (ports.size() > 1) {
+      command.insert(command.end(), {"--port-count", std::to_string(ports.size()), "--port-index",
+                                     std::to_string(index)});
+    }
+    TRY(ports[index].start(command));
+  }
+  TRY(wait_for_log_line(ports, kDiskReadyPrefix, kStartTimeout));
   return cluster.get_disk_url();
 }
 
 Result<> stop_disk(const ClusterDirectory& cluster) {
-  const std::array disk{cluster.get_disk()};
+  const std::vector<Service> disk = cluster.get_disk_ports();
   signal_services(disk, SIGTERM);
   signal_services(disk, SIGCONT);
   warn_on_failure(wait_for_exit(disk, kStopTimeout));
@@ -123,6 +134,12 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
     return make_error(EINVAL, "--size is {}, but the volume in {} has {}", format_size(volume_size),
                       cluster.get_path().string(), format_size(previous.volume_size));
   }
+  const uint32_t port_count =
+      options.disk_port_count.value_or(has_image ? previous.disk_port_count : 1);
+  if (has_image && port_count != previous.disk_port_count) {
+    return make_error(EINVAL, "--disk-ports is {}, but the disk in {} has {}", port_count,
+                      cluster.get_path().string(), previous.disk_port_count);
+  }
   const std::string mount_options =
       "network_delay=" + format_duration(options.network_round_trip / 2);
   return ClusterConfiguration{
@@ -132,6 +149,7 @@ Result<ClusterConfiguration> make_configuration(const ClusterDirectory& cluster,
       .binary = resolve_binary(options.nodes.binary, get_running_executable()),
       .mount_options = join_mount_options(mount_options, options.nodes.mount_options),
       .remote_disk_url = options.remote_disk_url,
+      .disk_port_count = port_count,
       .first_node = options.first_node};
 }
 
@@ -201,14 +219,16 @@ Result<> start_cluster(const std::filesystem::path& path, const ClusterOptions& 
   if (!result) {
     warn_on_failure(destroy_services(cluster));
     if (!had_image && !cluster.get_configuration().is_formatted) {
-      std::filesystem::remove_all(cluster.get_image_path());
+      for (size_t index = 0; index < configuration.disk_port_count; ++index) {
+        std::filesystem::remove_all(cluster.get_image_path(index));
+      }
     }
   }
   return result;
 }
 
 Result<> stop_cluster(const ClusterDirectory& cluster) {
-  signal_services(std::array{cluster.get_disk()}, SIGCONT);
+  signal_services(cluster.get_disk_ports(), SIGCONT);
   // Without the disk no node can leave cleanly.
   if (cluster.get_disk_url()) {
     warn_on_failure(heal_cluster(cluster));
@@ -226,6 +246,7 @@ Result<> run_with_idle_disk(const ClusterDirectory& cluster,
   if (!cluster.get_configuration().is_formatted || !exists(cluster.get_image_path())) {
     return make_error(ENOENT, "{} holds no volume", cluster.get_path().string());
   }
+  TRY(stop_disk(cluster));  // Some of its ports can be running.
   const Result<std::string> url = start_disk(cluster, get_running_executable(), /*latency=*/{});
   Result<> result = url ? function(*url) : Failure(url.error());
   TRY(stop_disk(cluster));

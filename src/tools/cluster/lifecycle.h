@@ -19,7 +19,8 @@ struct ClusterOptions {
   bool has_acls = false;                // Applies to a new volume.
   std::optional<uint32_t> format;       // Of a new volume. By default that of mkfs.
   Duration disk_latency = 500us;
-  PortLimits disk_limits;  // They apply once the nodes are mounted.
+  std::optional<uint32_t> disk_port_count;  // By default that of the existing volume, or 1.
+  PortLimits disk_limits;                   // They apply once the nodes are mounted.
   Duration network_round_trip = 200us;
   std::string remote_disk_url;  // Of a running stand-in with a volume. Empty starts one.
   size_t first_node = 0;        // Distinguishes the names of the nodes of several machines.

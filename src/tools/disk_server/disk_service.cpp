@@ -31,7 +31,9 @@ Task<> DiskService::serve_connection(std::unique_ptr<Connection> connection,
 
 Task<Result<>> DiskService::serve_client(Connection& connection, VerifiedDiskLogin login) {
   const auto accept_login = [&](const DiskDescription& description) {
-    connection.send(encode_disk_response(0, encode_disk_login_result(key_, login, description)));
+    connection.send(
+        encode_disk_response(0, encode_disk_login_result(key_, login, description,
+                                                         target_.get_image().get_geometry().role)));
   };
   if (login.identity.lane == DiskLane::kControl) {
     accept_login(target_.get_description());

@@ -13,22 +13,33 @@ void increase_counter(uint64_t& counter, uint64_t amount = 1) {
 }
 
 bool is_reservation_change(DiskOpcode opcode) {
-  return opcode >= DiskOpcode::kRegister && opcode <= DiskOpcode::kPreemptAndAbort;
+  return (opcode >= DiskOpcode::kRegister && opcode <= DiskOpcode::kPreemptAndAbort) ||
+         opcode == DiskOpcode::kImportReservations;
 }
 
 bool is_io_opcode(DiskOpcode opcode) {
   return opcode >= DiskOpcode::kRead && opcode <= DiskOpcode::kDiscard;
 }
 
+bool is_supported(DiskOpcode opcode, PortRole role) {
+  if (!role.is_authority()) {
+    return is_io_opcode(opcode) || opcode == DiskOpcode::kImportReservations;
+  }
+  return is_io_opcode(opcode) ||
+         (opcode >= DiskOpcode::kRegister && opcode <= DiskOpcode::kReadReservation) ||
+         opcode == DiskOpcode::kExportReservations;
+}
+
 Result<> validate_request(const DiskRequest& request, ImageGeometry geometry) {
   const DiskOpcode opcode = request.header.opcode;
   const uint64_t offset = request.header.argument;
   const uint64_t size = request.header.size;
-  if (!is_io_opcode(opcode) &&
-      (opcode < DiskOpcode::kRegister || opcode > DiskOpcode::kReadReservation)) {
-    return make_error(EOPNOTSUPP, "opcode {} is not a disk command", static_cast<int>(opcode));
+  if (!is_supported(opcode, geometry.role)) {
+    return make_error(EOPNOTSUPP, "opcode {} is not a command of port {}", static_cast<int>(opcode),
+                      geometry.role.index.value());
   }
-  const uint64_t expected_payload_size = is_write_opcode(opcode) ? size : 0;
+  const uint64_t expected_payload_size =
+      is_write_opcode(opcode) || opcode == DiskOpcode::kImportReservations ? size : 0;
   if (request.payload.size() != expected_payload_size) {
     return make_error(EINVAL, "opcode {} has a payload of {} bytes instead of {}",
                       static_cast<int>(opcode), request.payload.size(), expected_payload_size);
@@ -162,9 +173,10 @@ std::optional<ExecutedCommand> DiskTarget::execute_next_command(CommandQueue& qu
   if (may_be_held && try_hold_write(queue, node.mapped())) {
     return std::nullopt;
   }
-  Result<Buffer> result = is_reservation_change(header.opcode)
-                              ? change_reservations(queue.identity_.initiator, header)
-                              : execute_data_command(queue, node.mapped(), random);
+  Result<Buffer> result =
+      is_reservation_change(header.opcode)
+          ? change_reservations(queue.identity_.initiator, node.mapped().request)
+          : execute_data_command(queue, node.mapped(), random);
   if (!result && result.error().code == kErrorFenced) {
     increase_counter(statistics_.fenced_command_count);
   }
@@ -404,6 +416,11 @@ Result<Buffer> DiskTarget::execute_data_command(const CommandQueue& queue,
     const std::optional<ReservationKey> key = reservations_.get_holder_key();
     return key ? encode_reservation_keys({&*key, 1}) : Buffer();
   }
+  if (header.opcode == DiskOpcode::kExportReservations) {
+    return header.argument == reservations_.get_generation()
+               ? Buffer()
+               : encode_reservation_copy(reservations_.make_copy());
+  }
   if (header.opcode != DiskOpcode::kRead &&
       (command.is_aborted || !reservations_.is_write_allowed(queue.identity_.initiator))) {
     return make_error(kErrorFenced, "reservation conflict: this initiator is fenced");
@@ -443,9 +460,15 @@ Result<Buffer> DiskTarget::execute_data_command(const CommandQueue& queue,
 }
 
 Result<Buffer> DiskTarget::change_reservations(const InitiatorId& initiator,
-                                               const DiskRequestHeader& header) {
+                                               const DiskRequest& request) {
   ReservationTable changed = reservations_;
-  const std::vector<InitiatorId> victims = TRY(changed.apply_change(initiator, header));
+  const std::vector<InitiatorId> victims =
+      TRY(request.header.opcode == DiskOpcode::kImportReservations
+              ? changed.apply_copy(request.payload.get_span())
+              : changed.apply_change(initiator, request.header));
+  if (changed.get_generation() == reservations_.get_generation()) {
+    return Buffer();
+  }
   TRY(image_.store_reservations(changed.encode()));
   reservations_ = std::move(changed);
   for (CommandQueue* queue : get_open_queues()) {

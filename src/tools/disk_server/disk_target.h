@@ -117,7 +117,7 @@ class DiskTarget {
   Result<Buffer> execute_data_command(const CommandQueue& queue,
                                       const CommandQueue::Command& command, Random& random);
   // These require the exclusive lock.
-  Result<Buffer> change_reservations(const InitiatorId& initiator, const DiskRequestHeader& header);
+  Result<Buffer> change_reservations(const InitiatorId& initiator, const DiskRequest& request);
   // Returns true if a hold has selected `command`, and has closed `queue`.
   bool try_hold_write(CommandQueue& queue, const CommandQueue::Command& command);
   void close_queues_without_disk();

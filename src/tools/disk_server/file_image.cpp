@@ -27,6 +27,7 @@ constexpr const char* kReservationsFileName = "reservations";
 constexpr const char* kOriginFileName = "origin";
 constexpr size_t kMaxMetadataSize = kMiB;
 
+// Followed by the PortRole if there are several ports.
 struct ImageHeader {
   Le64 magic;
   Le64 image_id;
@@ -44,6 +45,7 @@ uint64_t get_stripe_offset(uint64_t stripe_index, uint64_t offset) {
 }
 
 Result<> validate_geometry(ImageGeometry geometry) {
+  TRY(geometry.role.validate());
   if (geometry.sector_size != 512 && geometry.sector_size != 4 * kKiB) {
     return make_error(EINVAL, "sector size {} is neither 512 nor 4096", geometry.sector_size);
   }
@@ -97,7 +99,10 @@ Result<Bytes> read_metadata_file(const std::string& path) {
 class FileImage final : public Image {
  public:
   FileImage(std::filesystem::path path, ImageGeometry geometry)
-      : path_(std::move(path)), size_(geometry.size), sector_size_(geometry.sector_size) {}
+      : path_(std::move(path)),
+        size_(geometry.size),
+        sector_size_(geometry.sector_size),
+        role_(geometry.role) {}
 
   Result<> open_files(Random& random) {
     TRY(lock_directory());
@@ -114,7 +119,7 @@ class FileImage final : public Image {
     return sync_parent_directory();
   }
 
-  [[nodiscard]] ImageGeometry get_geometry() const override { return {size_, sector_size_}; }
+  [[nodiscard]] ImageGeometry get_geometry() const override { return {size_, sector_size_, role_}; }
   [[nodiscard]] uint64_t get_id() const override { return id_ ^ copy_id_; }
   [[nodiscard]] bool needs_sync() const override { return needs_sync_; }
 
@@ -212,18 +217,28 @@ class FileImage final : public Image {
   }
 
   Result<> store_header(uint64_t size) const {
-    const ImageHeader header{kImageMagic, id_, size, sector_size_};
-    return store_metadata(kHeaderFileName, as_bytes(header));
+    Bytes contents;
+    append_packed(contents, ImageHeader{kImageMagic, id_, size, sector_size_});
+    if (role_ != PortRole()) {
+      append_packed(contents, role_);
+    }
+    return store_metadata(kHeaderFileName, contents);
   }
 
   Result<> load_header() {
     const Bytes contents = TRY(load_metadata(kHeaderFileName));
     ByteReader reader(contents);
     const auto header = reader.read<ImageHeader>();
+    const PortRole role = reader.get_remaining().empty() ? PortRole() : reader.read<PortRole>();
     if (!reader.is_complete() || header.magic != kImageMagic) {
       return make_error(kErrorCorrupt, "image {} has an unknown format", path_.string());
     }
-    if (ImageGeometry{header.size, header.sector_size} != get_geometry()) {
+    if (role != role_) {
+      return make_error(EINVAL, "image {} belongs to port {} of {}, not to port {} of {}",
+                        path_.string(), role.index.value(), role.count.value(), role_.index.value(),
+                        role_.count.value());
+    }
+    if (ImageGeometry{header.size, header.sector_size, role} != get_geometry()) {
       return make_error(EINVAL, "image {} has size {} and sector size {}, not {} and {}",
                         path_.string(), header.size.value(), header.sector_size.value(),
                         size_.load(), sector_size_);
@@ -292,6 +307,7 @@ class FileImage final : public Image {
   std::filesystem::path path_;
   std::atomic<uint64_t> size_;
   uint32_t sector_size_;
+  PortRole role_;
   FileDescriptor directory_;  // Holds the lock.
   uint64_t id_ = 0;
   uint64_t copy_id_ = 0;  // 0 in the directory in which the image was created.

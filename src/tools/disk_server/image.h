@@ -5,12 +5,14 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "disk/port_role.h"
 
 namespace rollfs {
 
 struct ImageGeometry {
   uint64_t size = 0;
   uint32_t sector_size = 512;
+  PortRole role;
 
   bool operator==(const ImageGeometry&) const = default;
 };

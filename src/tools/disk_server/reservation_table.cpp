@@ -75,6 +75,33 @@ Result<std::vector<InitiatorId>> ReservationTable::apply_change(const InitiatorI
   return victims;
 }
 
+ReservationCopy ReservationTable::make_copy() const {
+  ReservationTable copy = *this;
+  // The newest entry carries the generation of the table.
+  std::erase_if(copy.entries_, [&](const auto& entry) {
+    return entry.second.key == 0 && entry.second.generation < generation_;
+  });
+  return {generation_, Buffer::copy_from(copy.encode())};
+}
+
+Result<std::vector<InitiatorId>> ReservationTable::apply_copy(ByteSpan encoded_table) {
+  if (encoded_table.size() > kMaxEntryCount * sizeof(ReservationRecord)) {
+    return make_error(EINVAL, "reservation table of {} bytes has more than {} entries",
+                      encoded_table.size(), kMaxEntryCount);
+  }
+  ReservationTable copy = TRY(decode(encoded_table));
+  std::vector<InitiatorId> victims;
+  if (copy.generation_ > generation_) {
+    for (const auto& [initiator, entry] : entries_) {
+      if (entry.key != 0 && entry.key != copy.get_key(initiator)) {
+        victims.push_back(initiator);
+      }
+    }
+    *this = std::move(copy);
+  }
+  return victims;
+}
+
 bool ReservationTable::is_write_allowed(const InitiatorId& initiator) const {
   return !holder_ || get_key(initiator) != 0;
 }

@@ -22,6 +22,13 @@ class ReservationTable {
   Result<std::vector<InitiatorId>> apply_change(const InitiatorId& initiator,
                                                 const DiskRequestHeader& request);
 
+  // Returns what the other ports need to enforce this table.
+  [[nodiscard]] ReservationCopy make_copy() const;
+  // Adopts the table of a ReservationCopy unless it is older. Returns the initiators that have lost
+  // their key, which includes those that have registered another one since.
+  Result<std::vector<InitiatorId>> apply_copy(ByteSpan encoded_table);
+
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
   [[nodiscard]] bool is_write_allowed(const InitiatorId& initiator) const;
   [[nodiscard]] std::vector<ReservationKey> get_keys() const;
   [[nodiscard]] std::optional<ReservationKey> get_holder_key() const;
