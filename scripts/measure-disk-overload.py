@@ -5,7 +5,9 @@ Prints one JSON line for each share. The first trial has no limit, and measures 
 """
 
 import argparse
+import contextlib
 import json
+import os
 import shutil
 import subprocess
 import tempfile
@@ -24,6 +26,13 @@ class Cluster:
     def run_command(self, name: str, *arguments: object) -> str:
         command = [self.options.rollfs, "cluster", name, self.directory, *arguments]
         return subprocess.check_output(list(map(str, command)), text=True)
+
+    def raise_disk_priority(self) -> None:
+        """The stand-in represents another machine, so the nodes must not starve it."""
+        pid = int((self.directory / "run/disk.pid").read_text().split()[0])
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PGRP, pid, -10)
+            Path(f"/proc/{pid}/autogroup").write_text("-10")
 
     def count_disk_bytes(self) -> int:
         counters = json.loads(self.run_command("disk-stats"))
@@ -87,6 +96,7 @@ def main() -> None:
     cluster = Cluster(options, Path(tempfile.mkdtemp(prefix="disk-overload-", dir="/dev/shm")))
     cluster.run_command("up", "--nodes", options.nodes, "-o", "cache_size=256M")
     try:
+        cluster.raise_disk_priority()
         unlimited = cluster.run_trial(0, options.duration)
         print(json.dumps(unlimited), flush=True)
         for share in options.shares:

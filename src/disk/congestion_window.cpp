@@ -9,7 +9,6 @@ namespace {
 
 // The target grows much more slowly than the base latency. If a standing queue has raised that, the
 // control loop therefore oscillates, which drains the queue.
-constexpr Duration kMinTargetDelay = 800us;
 constexpr int kBaseLatencyDivisor = 8;
 // In this time the window is divided by the load.
 constexpr Duration kTimeConstant = 100ms;
@@ -30,7 +29,7 @@ constexpr Duration kMaxNoise = 50ms;
 constexpr double kLowRate = 4 * kMiB;
 constexpr double kMinIdleShare = 0.25;
 constexpr Duration kStarvationTimeout = 500ms;
-constexpr Duration kMaxForeignDelay = 4ms;
+constexpr int kMaxForeignDelayFactor = 5;  // Of the target delay.
 constexpr Duration kForeignDelayTimeConstant = 10s;
 
 // The window whose equilibrium is at a load of 1, and the exponents of the load for other sizes.
@@ -82,7 +81,7 @@ void CongestionWindow::record_latency(SampleKind kind, TimePoint issue_time, Tim
   if (kind == SampleKind::kWrite) {
     base_latency = base_write_latency_.add_sample(latency, coverage);
   }
-  target_delay_ = kMinTargetDelay + base_latency / kBaseLatencyDivisor;
+  target_delay_ = min_target_delay_ + base_latency / kBaseLatencyDivisor;
   const Duration delay =
       std::min(latency - base_latency, kMaxDelayGrowth * std::max(sample_delay_, target_delay_));
   sample_time_ = now;
@@ -109,8 +108,8 @@ void CongestionWindow::update_foreign_delay(Duration delay, Duration coverage) {
         foreign_delay_ / (1 + (kForeignDelayTimeConstant / std::max<Duration>(coverage, 1us)));
   }
   // A standing queue, which raises the base latency, uses up the tolerance.
-  const Duration max_delay =
-      std::max<Duration>(kMaxForeignDelay - base_latency_.get_increase(), 0s);
+  const Duration max_delay = std::max<Duration>(
+      kMaxForeignDelayFactor * min_target_delay_ - base_latency_.get_increase(), 0s);
   foreign_delay_ = std::min({foreign_delay_, 2 * mean_delay_, max_delay});
 }
 

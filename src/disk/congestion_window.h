@@ -16,6 +16,9 @@ class CongestionWindow {
 
   enum class SampleKind : uint8_t { kWrite, kCachedRead };
 
+  // File data may delay small commands by about `target_delay`.
+  explicit CongestionWindow(Duration target_delay) : min_target_delay_(target_delay) {}
+
   // For each small command that has completed, in the order of completion.
   void record_latency(SampleKind kind, TimePoint issue_time, TimePoint now);
   // For a timer that has expired `delay` late.
@@ -54,6 +57,7 @@ class CongestionWindow {
   void update_foreign_delay(Duration delay, Duration coverage);
   void resize_window(double load, double weight);
 
+  Duration min_target_delay_;
   double size_ = kMaxSize;
   BaseLatency base_latency_;
   BaseLatency base_write_latency_;  // A durable write can be much slower than a read.

@@ -23,7 +23,14 @@ class DiskPacer final : public ForwardingDevice {
   // Writes of at most this size measure the latency, and such transfers never wait.
   static constexpr uint64_t kMaxSmallSize = 8 * kKiB;
 
-  DiskPacer(EventLoop& loop, BlockDevice& disk) : ForwardingDevice(disk), loop_(loop) {}
+  static constexpr Duration kDefaultTargetDelay = 10ms;
+  // Lowers the scratch p99 at a saturated port about fivefold, but is not the default: it takes a
+  // stand-in that lacks CPU time for a saturated port, and then delays reads for no gain. Use it
+  // once the pacer tells those apart. See journal/disk-admission-control.md.
+  static constexpr Duration kLowTargetDelay = 800us;
+
+  DiskPacer(EventLoop& loop, BlockDevice& disk, Duration target_delay = kDefaultTargetDelay)
+      : ForwardingDevice(disk), loop_(loop), window_(target_delay) {}
 
   Task<Result<Buffer>> read(uint64_t offset, size_t size) override;
   Task<Result<>> write(uint64_t offset, BufferList data, Durability durability) override;

@@ -66,7 +66,7 @@ struct FarmModel::Node {
   FarmModel& model;
   EventLoop& loop;
   Device device{model, loop};
-  DiskPacer pacer{loop, device};
+  DiskPacer pacer{loop, device, model.options_.target_delay};
   TaskScope tasks{loop};
 };
 

@@ -10,6 +10,7 @@ namespace rollfs {
 struct FarmModelOptions {
   size_t node_count = 64;
   bool is_paced = true;
+  Duration target_delay = DiskPacer::kDefaultTargetDelay;
   double scratch_rate = 5000;  // Files per second of the whole farm.
   double frame_rate = 10;
   uint64_t frame_write_size = 64 * kKiB;
