@@ -144,6 +144,8 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [prefetch-and-handoff](prefetch-and-handoff.md): Read-ahead, stat-ahead and the handoff of a new file
 - [bulk-transfers](bulk-transfers.md): Sequential transfers and small writes
 - [stream-threads](stream-threads.md): Threads for sustained transfers, and the priority of small calls
+- [disk-admission-control](disk-admission-control.md): Pacing file data at a saturated disk
+- [disk-ports](disk-ports.md): A stand-in with several ports
 - [cache-budget](cache-budget.md): One memory budget for all caches
 - [job-isolation](job-isolation.md): Fair queuing among jobs, and the pruning of directories
 - [large-volumes](large-volumes.md): Forty million files

@@ -7,8 +7,10 @@
 namespace rollfs {
 namespace {
 
-// The target grows much more slowly than the base latency. If a standing queue has raised that, the
-// control loop therefore oscillates, which drains the queue.
+// A standing queue raises the base latency, and lowers the target by as much, down to this. The
+// target then grows much more slowly than the latency, so the window oscillates and drains the
+// queue.
+constexpr Duration kLowestTargetDelay = 800us;
 constexpr int kBaseLatencyDivisor = 8;
 // In this time the window is divided by the load.
 constexpr Duration kTimeConstant = 100ms;
@@ -81,7 +83,8 @@ void CongestionWindow::record_latency(SampleKind kind, TimePoint issue_time, Tim
   if (kind == SampleKind::kWrite) {
     base_latency = base_write_latency_.add_sample(latency, coverage);
   }
-  target_delay_ = min_target_delay_ + base_latency / kBaseLatencyDivisor;
+  target_delay_ = std::max(min_target_delay_ - base_latency_.get_increase(), kLowestTargetDelay) +
+                  base_latency / kBaseLatencyDivisor;
   const Duration delay =
       std::min(latency - base_latency, kMaxDelayGrowth * std::max(sample_delay_, target_delay_));
   sample_time_ = now;

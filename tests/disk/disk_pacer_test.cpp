@@ -80,6 +80,13 @@ TEST_P(DiskPacerTest, OtherUserOfTheArrayDoesNotStarveTheFarm) {
   });
 }
 
+TEST(StandingQueueTest, DoesNotGrowAtAFastPort) {
+  FarmModel model(1, {.node_count = 64, .frame_rate = 200});
+  model.set_limits({3'000'000'000});
+  model.run_for(20s);
+  EXPECT_LT(model.run_for(5s).max_heartbeat_latency, 2 * DiskPacer::kDefaultTargetDelay);
+}
+
 INSTANTIATE_TEST_SUITE_P(Farms, DiskPacerTest,
                          testing::Combine(testing::Values(4, 256),
                                           testing::Values(DiskPacer::kDefaultTargetDelay,
