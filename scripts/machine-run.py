@@ -53,7 +53,11 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("rollfs", help="the executable for the commands")
     add("output_directory", type=Path)
-    add("--disk", required=True, help="tcp://HOST:PORT[+HOST:PORT...] of a stand-in with a new volume")
+    add(
+        "--disk",
+        required=True,
+        help="tcp://HOST:PORT[+HOST:PORT...] of a stand-in with a new volume",
+    )
     add("--machine-index", type=int, required=True)
     add("--machine-count", type=int, required=True)
     add("--nodes", type=int, default=2, help="mounts per machine (default 2)")
