@@ -177,7 +177,7 @@ void LockRanges::update_lock(CachedLock& lock) {
 }
 
 void LockRanges::try_imply(CachedLock& lock) {
-  if (lock.is_blank() && is_readable(lock.get_name().number) && can_imply_(lock.get_name().type)) {
+  if (lock.is_blank() && is_readable(lock.get_name().number)) {
     count_probe("dlm.lock_implied");
     lock.imply();
     ++client_.held_lock_count_;

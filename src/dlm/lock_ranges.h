@@ -53,8 +53,6 @@ class LockRanges {
   // When a writer needs the range, the idle implied locks that `is_in_use` rejects are released
   // instead of registered. Their hooks must not wait.
   void set_use_test(std::function<bool(LockName)> is_in_use) { is_in_use_ = std::move(is_in_use); }
-  // A member type that `can_imply` rejects takes the range only for writing.
-  void set_type_test(std::function<bool(uint8_t)> can_imply) { can_imply_ = std::move(can_imply); }
   // A writer keeps a range from its readers for this long after its last use of a write mode. The
   // time grows whenever it has to take the range back.
   void set_min_quiet_duration(Duration duration) { min_quiet_duration_ = duration; }
@@ -105,7 +103,6 @@ class LockRanges {
   uint8_t range_type_;
   std::bitset<256> member_types_;
   std::function<bool(LockName)> is_in_use_ = [](LockName) { return true; };
-  std::function<bool(uint8_t)> can_imply_ = [](uint8_t) { return true; };
   Duration min_quiet_duration_ = 250ms;
   bool is_stopped_ = false;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<Range>> ranges_;  // By index.

@@ -27,11 +27,11 @@ Result<std::vector<Json>> survey_members(ClusterQuery& cluster, const Json& stat
   std::string problems;
   for (const Json& node : cluster.list_unanswered_nodes()) {
     const auto error = node.at("error").get<std::string>();
-    problems +=
-        fmt::format("\n  node {}: {}", format_node(node),
-                    error.find(kUnknownQueryMessage) == std::string::npos
-                        ? format_cell(error)
-                        : "its release is older than 1.3.0; run `rollfs upgrade node` there");
+    problems += fmt::format(
+        "\n  node {}: {}", format_node(node),
+        error.find(kUnknownQueryMessage) == std::string::npos
+            ? format_cell(error)
+            : "its release is older than 1.3.0; run `rollfs upgrade node` with 1.3.1 there");
   }
   if (!problems.empty()) {
     return make_error(EAGAIN, "no node was upgraded, because these cannot be:{}", problems);

@@ -33,7 +33,6 @@ constexpr Duration kStableDuration = 60s;
 // Nodes that start at the same time can fence each other before one of them coordinates.
 constexpr int kMaxFencedStartCount = 5;
 constexpr Duration kSuperblockTimeout = 60s;
-constexpr Duration kAclPollInterval = 250ms;
 constexpr Duration kStopTimeout = 60s;
 constexpr Duration kVersionChangeWaitTimeout = 5s;
 constexpr Duration kVersionChangePollInterval = 20ms;
@@ -355,16 +354,6 @@ class RejoiningNode final : public Node {
                                                                          : std::move(guard);
   }
 
-  // Release 1.2.1 enables ACLs despite that guard.
-  Task<> monitor_acl_support() {
-    while (!frontend_.can_enforce_acls()) {
-      co_await sleep_for(environment_.loop, kAclPollInterval);
-      if (incarnation_->get_superblock().may_have_acls()) {
-        std::ignore = co_await refresh_and_check_flags();
-      }
-    }
-  }
-
   Task<> run_incarnations() {
     if (options_.restart) {
       co_await sleep_until(options_.restart->join_time);
@@ -467,7 +456,6 @@ class RejoiningNode final : public Node {
       count_probe("node.handover_completed");
       frontend_.resume_filesystem(incarnation_->get_filesystem());
       start_serving();
-      scope.spawn_inline(monitor_acl_support());
     } else {
       CO_TRY(co_await incarnation_->join());
       acl_guard = CO_TRY(co_await block_unsupported_acls());
@@ -504,7 +492,6 @@ class RejoiningNode final : public Node {
       }
     }
     start_serving();
-    co_await monitor_acl_support();
   }
 
   void enable_scrubber() {

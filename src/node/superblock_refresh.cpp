@@ -18,10 +18,8 @@ Result<> check_volume_id(const Superblock& stored, VolumeId expected_id) {
 Task<Result<>> refresh_superblock(BlockDevice& disk, Superblock& superblock) {
   const Superblock stored = CO_TRY(co_await read_superblock(disk));
   CO_TRY(check_volume_id(stored, superblock.volume_id));
-  // Release 1.2.1 resets the version. A read from before a rotation has another secret.
-  const bool is_reset = stored.rotation.version == 0 && !superblock.rotation.other_secret &&
-                        stored.secret == superblock.secret;
-  if (stored.rotation.version > superblock.rotation.version || is_reset) {
+  // A read from before a rotation has another secret.
+  if (stored.rotation.version > superblock.rotation.version) {
     superblock.secret = stored.secret;
     superblock.rotation = stored.rotation;
   }

@@ -89,7 +89,7 @@ Task<Result<>> FileData::record_write_intent(InodeId id, uint32_t mount_tag, uin
   std::optional<MappingIntent>& intent = inode->own_write_intent;
   const auto needs_table_entry = [&] {
     const InodeFields& fields = inode->get_fields();
-    return volume_.has_format_2() && fields.link_count > 0 && !intent->table_position;
+    return fields.link_count > 0 && !intent->table_position;
   };
   const bool adds_hole_mark = volume_.has_feature(kMappedHolesFeature) &&
                               !(intent && intent->has_mapped_holes) &&

@@ -201,8 +201,7 @@ Task<Result<>> FileData::preallocate(Inode& inode, const RangeChange& change,
   const TimePoint deadline = volume_.get_loop().get_time() + preallocation.max_hold_time;
   // The nodes must not take the space that check_free_space() has granted.
   const bool includes_nodes =
-      volume_.has_format_2() && end - begin <= kMaxChecksumRangeBlockCount &&
-      layout.hole_count > 0 &&
+      end - begin <= kMaxChecksumRangeBlockCount && layout.hole_count > 0 &&
       CO_TRY(co_await space_.get_usage()).free_blocks >=
           block_count + (2 * layout.holes.size()) + (block_count / ExtentTree::kChunkBlockCount);
   for (BlockInterval hole : layout.holes) {

@@ -137,29 +137,26 @@ Result<> Inode::check_writable() const {
 
 void Inode::raise_data_version() {
   CHECK(!fields_.is_sealed);
-  if (volume_.has_format_2() || fields_.has_format_2) {
-    ++modify_fields().data_version;
-  }
+  ++modify_fields().data_version;
 }
 
 // The conversion of an inode and its first charge are thus one transaction.
 void Inode::update_charge() {
-  fields_.has_format_2 |= is_dirty() && volume_.has_format_2();
+  fields_.has_format_2 |= is_dirty();
   charge_.update(
       get_quota_charge(number_, fields_),
       get_dirty_hole_count() + (hole_reservation ? hole_reservation->get_hole_count() : 0));
 }
 
 void Inode::serialize() {
-  fields_.has_format_2 |= volume_.has_format_2();
+  fields_.has_format_2 = true;
   update_charge();
-  const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/fields_.has_format_2);
+  const BlockPointer pointer = xattrs.serialize(/*has_checksum=*/true);
   fields_.xattr_block = pointer.block;
   fields_.xattr_checksum = pointer.checksum;
   fields_.xattr_birth_epoch = xattrs.get_birth_epoch();
   InodeFields stored = fields_;
-  if (own_write_intent && stored.write_intent == 0 && !stored.has_mapped_holes &&
-      stored.has_format_2) {
+  if (own_write_intent && stored.write_intent == 0 && !stored.has_mapped_holes) {
     stored.write_intent = own_write_intent->mount_tag;
   } else if (own_write_intent) {
     stored.data_loss = DataLoss::kUnreported;
@@ -318,8 +315,7 @@ Task<Result<InodeId>> InodeCache::identify_inode(RecordNumber number) {
 
 Task<Result<>> InodeCache::flush_remote_changes(InodeId id) {
   LockedInode inode = CO_TRY(co_await lock(id, LockMode::kProtectedRead));
-  if (!volume_.has_format_2() || inode.guard.get_granted_mode() == LockMode::kExclusive ||
-      !inode->may_have_older_home_) {
+  if (inode.guard.get_granted_mode() == LockMode::kExclusive || !inode->may_have_older_home_) {
     co_return {};
   }
   const uint64_t version = inode->get_version();
@@ -399,7 +395,6 @@ std::shared_ptr<Inode> InodeCache::create(RecordClaim claim, const InodeFields& 
   const RecordNumber number = claim.get_number();
   auto inode = std::make_shared<Inode>(volume_, blocks_, cache_, node_cache_, ledger_, number,
                                        claim.consume(), InodeRecord{fields, {}});
-  inode->fields_.is_converted = S_ISREG(fields.mode) && !volume_.has_format_2();
   inode->xattrs.replace(std::move(xattrs));
   inode->enter_current_epoch();
   inode->update_charge();

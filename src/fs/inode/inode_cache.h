@@ -49,7 +49,7 @@ struct DeferralState {
 };
 
 // This node may have writable pages of the file. Only the record shows that, not the fields: as its
-// write intent, or as DataLoss::kUnreported while it has the intent of a failed node or format 1.
+// write intent, or as DataLoss::kUnreported while it has the intent of a failed node.
 struct MappingIntent {
   uint32_t mount_tag = 0;
   bool has_mapped_holes = false;  // See lost_holes.h.

@@ -55,24 +55,9 @@ Task<Result<>> DataLossOperations::record_data_loss(InodeId id,
   if (fields.is_sealed) {  // A write intent would have prevented the seal, so the stores are later.
     co_return {};
   }
-  if (!failure_time || volume_.has_format_2()) {
-    // In the other cases, a truncation or an fsync has replaced the write intent.
-    if (!failure_time || inode->has_abandoned_write_intent() ||
-        fields.data_loss == DataLoss::kNone) {
-      CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
-    }
-    co_return {};
-  }
-  // Format 1 stores a write intent as kUnreported, but not for every file. So only the times show
-  // that a later state belongs to this loss. A rewrite can restore an old modification time.
-  const bool has_ended =
-      fields.data_loss == DataLoss::kTruncated || fields.data_loss == DataLoss::kReported;
-  const Timestamp rewrite_time =
-      has_ended ? fields.change_time : std::min(fields.modification_time, fields.change_time);
-  if (fields.link_count > 0 && rewrite_time <= *failure_time) {
+  // In the other cases, a truncation or an fsync has replaced the write intent.
+  if (!failure_time || inode->has_abandoned_write_intent() || fields.data_loss == DataLoss::kNone) {
     CO_TRY(co_await commit_state(*inode, DataLoss::kUnreported));
-  } else if (has_ended) {  // The state can refer to an earlier loss.
-    CO_TRY(co_await commit_state(*inode, DataLoss::kNone));
   }
   co_return {};
 }
