@@ -398,9 +398,6 @@ Task<Result<std::set<InodeId>>> list_repaired_directories(DamageMonitor& monitor
 
 Task<Result<>> rebuild_directory(const NamespaceServices& services, DamageMonitor& monitor,
                                  InodeId id, const bool& is_cancelled) {
-  if (services.volume.superblock.is_converting) {
-    co_return make_error(EBUSY, "the conversion to disk format 2 is unfinished");
-  }
   ParentSets parents;  // Of the candidates that have needed another count.
   std::optional<NameCounter> counter;
   CO_TRY(co_await rebuild_index(services, monitor, id, counter, is_cancelled));

@@ -1,6 +1,6 @@
-"""No marker of a file lock stays after a return to release 1.3.1, or once a killed mount is unused.
+"""No marker of a file lock stays once a killed mount is unused.
 
-A live upgrade to this release keeps the marker. The next mount of any volume removes those of the
+Live upgrades in both directions keep it. The next mount of any volume removes those of the
 killed mount.
 """
 
@@ -40,7 +40,7 @@ def main() -> int:
     with Cluster(1) as cluster:
         os.mkdir(cluster.get_path(0, "directory"))
         actual["next mount"] = count_markers()
-    expected = {"upgrade": 1, "downgrade": 0, "second upgrade": 1, "kill": 1, "next mount": 0}
+    expected = {"upgrade": 1, "downgrade": 1, "second upgrade": 1, "kill": 1, "next mount": 0}
     print(f"markers: {expected=} {actual=}")
     return int(actual != expected)
 
