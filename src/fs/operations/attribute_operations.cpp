@@ -195,7 +195,7 @@ Task<Result<QuotaReservation>> AttributeOperations::prepare_owners(
   const InodeFields& fields = inode.get_fields();
   const QuotaOwners owners(changes.user_id.value_or(fields.user_id),
                            changes.group_id.value_or(fields.group_id), fields.project_id);
-  if (!volume_.has_format_2() || owners == get_quota_owners(fields)) {
+  if (owners == get_quota_owners(fields)) {
     co_return {};
   }
   // The new accounts take entries of the slot table.

@@ -479,7 +479,7 @@ Task<Result<Entry>> create_unnamed_file(const NamespaceServices& services, Inode
   fields.project_id = inherited.project_id;
   fields.seals_on_close = inherited.seals_on_close;
   fields.link_count = 0;
-  fields.is_temporary = services.volume.has_format_2();
+  fields.is_temporary = true;
   const std::shared_ptr<Inode> inode =
       services.inodes.create(std::move(prepared.record), fields, std::move(inherited.acls));
   quota = {};

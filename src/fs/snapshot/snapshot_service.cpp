@@ -85,24 +85,12 @@ void SnapshotService::stop() {
   participant_.end_attempt(kMaxEpoch);
 }
 
-Result<> SnapshotService::check_format() const {
-  if (!volume_.has_format_2()) {
-    return make_error(
-        EOPNOTSUPP,
-        "snapshots need disk format 2; run `rollfs upgrade finalize MOUNTPOINT --format 2`");
-  }
-  if (volume_.superblock.is_converting) {
-    return make_error(EBUSY, "the conversion to disk format 2 has yet to finish");
-  }
-  return {};
-}
-
 Task<Result<LockGuard>> SnapshotService::lock_creation() const {
   return volume_.lock(LockType::kSnapshots, kCreationLock, LockMode::kExclusive);
 }
 
 Task<Result<>> SnapshotService::handle_request(SnapshotRequest request) {
-  if (!is_running_ || !volume_.has_format_2()) {
+  if (!is_running_) {
     co_return make_error(EAGAIN, "its filesystem is starting or stopping");
   }
   if (request.step == SnapshotStep::kCleanUp) {
@@ -121,7 +109,6 @@ Task<Result<>> SnapshotService::handle_request(SnapshotRequest request) {
 Task<Result<SnapshotCreation>> SnapshotService::create_snapshot(
     std::string name, bool is_scheduled, std::optional<Timestamp> origin_time) {
   CO_TRY(check_snapshot_name(name));
-  CO_TRY(check_format());
   const TimePoint deadline = get_time() + kCreationTimeout;
   const LockGuard guard = CO_TRY(co_await lock_creation());
   CO_TRY(co_await remove_incomplete_entries());
@@ -257,7 +244,6 @@ Task<Result<>> SnapshotService::remove_incomplete_entries() {
 }
 
 Task<Result<>> SnapshotService::keep_snapshot(std::string name) {
-  TRY(check_format());
   return store_.update_table([name = std::move(name)](SnapshotTable& table) -> Result<> {
     if (table.find_by_name(name) == nullptr) {
       return make_error(ENOENT, "there is no snapshot '{}'", name);
@@ -273,7 +259,6 @@ Task<Result<>> SnapshotService::destroy_snapshot(std::string name) {
 
 Task<Result<>> SnapshotService::remove_entry(std::string name, bool requires_scheduled) {
   CO_TRY(check_snapshot_name(name));
-  CO_TRY(check_format());
   const LockGuard guard =
       CO_TRY(co_await volume_.lock(LockType::kSnapshots, kSnapshotTableLock, LockMode::kExclusive));
   co_await dependencies_.prepare_destruction();
@@ -295,7 +280,6 @@ Task<Result<>> SnapshotService::remove_entry(std::string name, bool requires_sch
 
 Task<Result<>> SnapshotService::set_schedule(SnapshotSchedule schedule) {
   TRY(check_schedule(schedule));
-  TRY(check_format());
   return store_.update_table([schedule](SnapshotTable& table) {
     table.schedule = schedule;
     return Result<>();
@@ -303,7 +287,6 @@ Task<Result<>> SnapshotService::set_schedule(SnapshotSchedule schedule) {
 }
 
 Task<Result<>> SnapshotService::flush_member_entries(Duration timeout) {
-  TRY(check_format());
   TRY(check_members_reachable(*volume_.view));
   return exchange_.call_members({SnapshotStep::kFlushEntries}, get_time() + timeout);
 }

@@ -36,7 +36,6 @@ class SnapshotService {
   void set_maintenance_enabled(bool is_enabled) { is_maintenance_enabled_ = is_enabled; }
 
   // Fails unless the volume has been converted to format 2.
-  [[nodiscard]] Result<> check_format() const;
   // Returns when the snapshot is durable. Repeats failed attempts for kCreationTimeout.
   // A received snapshot stores `origin_time` as its creation time.
   Task<Result<SnapshotCreation>> create_snapshot(std::string name, bool is_scheduled = false,

@@ -194,8 +194,8 @@ void BlockPool::free(BlockRange range, EpochRange epochs) {
   }
   quarantine_.push_back({free_and_withhold(range), log_.get_running_sequence()});
   quarantined_count_ += range.count;
-  if (volume_.has_format_2() && (free_count_ + quarantined_count_ > reserved_count_ + max_count_ ||
-                                 !can_recycle_range(range.first))) {
+  if (free_count_ + quarantined_count_ > reserved_count_ + max_count_ ||
+      !can_recycle_range(range.first)) {
     table_.replace(quarantine_.back().range.position,
                    make_entry(range.first, range.count, /*is_surplus=*/true));
   }

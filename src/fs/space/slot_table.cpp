@@ -370,7 +370,7 @@ void SlotTable::serialize_all() {
 }
 
 void SlotTable::serialize() {
-  header_.table_checksum = volume_.has_format_2() ? checksum_ : 0;
+  header_.table_checksum = checksum_;
   volume_.log.update_sector(header_sector_, MetadataType::kSlotHeader, encode_slot_header(header_));
 }
 

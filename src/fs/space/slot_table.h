@@ -119,7 +119,7 @@ class SlotTable : private Serializable {
   size_t write_intent_count_ = 0;
   size_t tally_entry_count_ = 0;
   bool has_pending_names_ = false;
-  uint64_t checksum_ = 0;  // Also in format 1, whose header does not store it.
+  uint64_t checksum_ = 0;
   WaitQueue extension_demand_;
   // Lowest first, which keeps the changes of one transaction in few sectors.
   std::priority_queue<TablePosition, std::vector<TablePosition>, std::greater<>> empty_positions_;

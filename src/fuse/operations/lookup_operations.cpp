@@ -131,8 +131,7 @@ Task<Result<Reply>> Operations::lookup_name(Request& request, std::string_view n
     if (table_.get_inode(request.header.nodeid).is_unlinked) {
       name_invalidator_.release_name(full_name);
     }
-    // The conversion to disk format 2 adds kSnapshotListName without a change of the root.
-    if (name_duration > 0s && (parent != kRootInode || name != kSnapshotListName)) {
+    if (name_duration > 0s) {
       co_return Reply{.body = fuse_entry_out{.nodeid = 0}, .max_name_duration = name_duration};
     }
     co_return Failure(std::move(entry.error()));

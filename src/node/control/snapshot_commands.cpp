@@ -79,7 +79,6 @@ Task<Result<>> run_keep(const Json& request, Json& output, SnapshotService& snap
 }
 
 Task<Result<>> run_list(const Json& /*request*/, Json& output, SnapshotService& snapshots) {
-  CO_TRY(snapshots.check_format());
   std::ignore = co_await snapshots.flush_member_entries(kFlushTimeout);
   const SnapshotTable table = CO_TRY(co_await snapshots.read_table());
   DeadListIndex index = CO_TRY(co_await snapshots.read_dead_lists());
@@ -111,7 +110,6 @@ Result<SnapshotEntry> find_named_snapshot(const SnapshotTable& table, const Json
 Task<Result<>> run_changes(const Json& request, Json& output, SnapshotService& snapshots) {
   constexpr size_t kMaxRecordCount = kMaxControlMessageSize / 16;
   const auto first_record = CO_TRY(get_control_argument<uint64_t>(request, "first_record"));
-  CO_TRY(snapshots.check_format());
   const SnapshotTable table = CO_TRY(co_await snapshots.read_table());
   const SnapshotEntry first = CO_TRY(find_named_snapshot(table, request, "old_name"));
   const SnapshotEntry last = CO_TRY(find_named_snapshot(table, request, "new_name"));
