@@ -51,6 +51,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [bucket-epoch](bucket-epoch.md): A random epoch validates the lock values of buckets
 - [directory-cold-start](directory-cold-start.md): Sharing and splitting a new directory without a stall
 - [directory-times](directory-times.md): Exact times of a shared directory, except for scratch files
+- [directory-terms](directory-terms.md): One server for the times and the link count of a busy directory
 - [directory-backlog](directory-backlog.md): Scratch files in an overload, and while a node is lost
 - [readers-beside-writers](readers-beside-writers.md): Hold times for the index while readers and a writer alternate
 

@@ -54,6 +54,22 @@ TEST_F(DirectoryTimesTest, NewFileShowsOnEveryNodeAtOnce) {
   }
 }
 
+// At this rate the directory has a term, in which each path stores provisional attributes.
+TEST_F(DirectoryTimesTest, LinkCountOfABusyDirectoryIsExactOnEveryNode) {
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    const std::string name = fmt::format("shared/task{}", round);
+    ASSERT_SYSCALL(::mkdir(get_path(round % kNodeCount, name).c_str(), 0755));
+    ASSERT_SYSCALL(::mkdir(get_path(round % kNodeCount, "shared/brief").c_str(), 0755));
+    ASSERT_SYSCALL(::rmdir(get_path((round + 1) % kNodeCount, "shared/brief").c_str()));
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      struct stat attributes{};
+      EXPECT_ERRNO(ENOENT, ::stat(get_path(index, "shared/brief").c_str(), &attributes));
+      ASSERT_SYSCALL(::stat(get_path(index, "shared").c_str(), &attributes));
+      ASSERT_EQ(attributes.st_nlink, 3 + round) << "node " << index;
+    }
+  }
+}
+
 TEST_F(DirectoryTimesTest, FileThatWasTakenForAScratchFileShowsAfterItsClose) {
   for (size_t round = 0; round < kRoundCount; ++round) {
     const std::string path = get_path(round % kNodeCount, "shared/scratch");
