@@ -84,11 +84,16 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
     co_return {};
   }
 
-  Task<> run_client(SimulatedNode& node, bool is_writer) {
+  // The limit of a stall holds for the nodes that no fault has hit during the call.
+  Task<> run_client(size_t node_index, bool is_writer) {
+    SimulatedNode& node = get_node(node_index);
     while (!is_stopping_ && !HasFailure()) {
       const TimePoint start_time = node.get_loop().get_time();
+      const size_t fault_count = fault_counts_.at(node_index);
       EXPECT_OK(co_await (is_writer ? run_changes(node.get_mount()) : run_stat(node.get_mount())));
-      EXPECT_LT((node.get_loop().get_time() - start_time) / 1s, 30);
+      if (fault_counts_.at(node_index) == fault_count) {
+        EXPECT_LT((node.get_loop().get_time() - start_time) / 1s, 30) << "node " << node_index;
+      }
       co_await sleep_for(node.get_loop(), generate_delay(is_writer ? 400ms : 40ms));
     }
   }
@@ -96,8 +101,8 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
   void start_clients(size_t node_index) {
     SimulatedNode& node = get_node(node_index);
     TaskScope& scope = clients_.at(node_index).emplace(node.get_loop());
-    scope.spawn(run_client(node, /*is_writer=*/true));
-    scope.spawn(run_client(node, /*is_writer=*/false));
+    scope.spawn(run_client(node_index, /*is_writer=*/true));
+    scope.spawn(run_client(node_index, /*is_writer=*/false));
   }
 
   Duration generate_delay(Duration limit) { return Duration(generate_below(limit.count())); }
@@ -124,14 +129,17 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
         restart_nodes({index, generate_below(kNodeCount)});
         break;
       case 1:
+        ++fault_counts_.at(index);
         node.crash_daemon();
         break;
       case 2:
+        ++fault_counts_.at(index);
         cluster_->set_node_isolated(index, true);
         cluster_->advance_clock(generate_delay(12s));
         cluster_->set_node_isolated(index, false);
         break;
       case 3:
+        ++fault_counts_.at(index);
         node.set_paused(true);
         cluster_->advance_clock(generate_delay(12s));
         node.set_paused(false);
@@ -173,6 +181,7 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
 
   SummaryChecker checker_;
   size_t name_count_ = 0;
+  std::array<size_t, kNodeCount> fault_counts_{};
   bool is_stopping_ = false;
   std::array<std::optional<TaskScope>, kNodeCount> clients_;
 };
