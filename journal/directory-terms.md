@@ -35,6 +35,9 @@ Tallies that each writer folds into the times record under a lock need no gather
 **Wrong guess.** At first `mkdir` and `rmdir` counted toward sharing like other changes. Three of them in 5 s then shared a directory, which ends the
 caching of its lookups and gains nothing. They now share it only at the rate of a term.
 
+**Found by the simulation,** in 2 of 600 seeds: after a term of over 60 s, the times record showed no recent writer, so the busy directory stopped being
+shared at the close. A writer whose clock was behind then lowered its time. The time of the index now counts as recent sharing.
+
 ## Gains
 
 Terms alone, before all new names became pending: an `-O1` build on 16 nodes with 2 threads each, 0.5 ms disk latency, 0.2 ms round trip, one run of 4 s on a loaded machine.
@@ -45,6 +48,8 @@ The figures of 1.3.1 are from another machine.
 | Scratch files, written first | 740 | 2,969 | |
 | Files that are written and renamed | 690 | 1,825 | |
 | Task directories | 90 | 1,813 | 4,037 |
+
+With pending names, `bench farm --scale 0.02 --rate 1250` on the same 16 loaded nodes had a scratch p99 of 22.8 ms in the form `write-first` and 24.6 ms in `mixed` (one run of 8 s each).
 
 A test bounds the messages of a `mkdir` and `rmdir` on 32 nodes by 1.5 times those on 8.
 

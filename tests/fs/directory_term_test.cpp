@@ -156,6 +156,19 @@ TEST_P(DirectoryTermTest, IdleTermClosesAndItsTalliesAreErased) {
   });
 }
 
+TEST_P(DirectoryTermTest, DirectoryStaysSharedAfterALongTerm) {
+  start_term();
+  for (size_t turn = 0; turn < 280; ++turn) {
+    create_subdirectory(turn % 5);
+    cluster_->advance_clock(250ms);
+  }
+  create_snapshot("first");
+  read_common_attributes();
+  cluster_->advance_clock(100ms);
+  EXPECT_EQ(probes_.get_count("fs.term_closed"), 1);
+  EXPECT_EQ(probes_.get_count("fs.directory_unshared"), 0);
+}
+
 TEST_P(DirectoryTermTest, SurvivesTheLossOfAWriter) {
   start_term();
   expect_same_attributes_after([&] { kill_node(kWriter); });

@@ -281,11 +281,13 @@ void DirectorySharing::check_writers(Directory& directory) {
   }
 }
 
+// The times record does not show the writers of a term, whose close sets the time of the index.
 bool DirectorySharing::has_single_writer(const Directory& directory) const {
-  return directory.get_fields().is_shared && !directory.get_fields().has_term() &&
-         times_.knows_scratch_writers() &&
-         apply_hint(volume_, volume_.get_timestamp().seconds -
-                                     times_.get_shared_times(directory).writer_change_time.seconds >
+  const DirectoryIndexFields& fields = directory.get_fields();
+  const Timestamp last_sharing_time =
+      std::max(times_.get_shared_times(directory).writer_change_time, fields.change_time);
+  return fields.is_shared && !fields.has_term() && times_.knows_scratch_writers() &&
+         apply_hint(volume_, volume_.get_timestamp().seconds - last_sharing_time.seconds >
                                  kSingleWriterSeconds);
 }
 
