@@ -8,7 +8,9 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 ## Design and storage
 
 - [metadata-and-replay](metadata-and-replay.md): Metadata in single sectors, and copy-on-write for everything else
-- [self-checking-log](self-checking-log.md): Commits in one round trip, and logs and slots that survive a damaged sector
+- [self-checking-log](self-checking-log.md): Logs and slots that survive a damaged sector
+- [commit-round-trips](commit-round-trips.md): Small data inside the log entry, instead of a data ring
+- [log-bytes](log-bytes.md): Every command and byte of a scratch file, and compressed entries
 - [space-pools](space-pools.md): Allocation pools in the slot table, instead of held groups
 - [quotas](quotas.md): Exact limits from logged deltas and grants
 - [snapshot-reading](snapshot-reading.md): Inode numbers that include the snapshot, the check and repair of snapshots, and their diff

@@ -17,7 +17,7 @@ A dropped write and an unexecuted one leave the same disk. A commit in one D the
 |---|---|---|---|
 | Blocks first (1.3.1) | 3, in 2 D | 1 × | Stays for large commits |
 | Hashes and parity (1.3.0) | 3 | 1 × | Two damaged sectors, or one dropped write, undo a returned write |
-| A data ring: one copy in pool blocks that are initialized as log sectors | 4 | 2 × | Only its writes were built, in commit RING_COMMIT. It needs an allocation, a fallback on a full volume, its own rules for late writes, and four outcomes in the replay |
+| A data ring: one copy in pool blocks that are initialized as log sectors | 4 | 2 × | Only its writes were built, in commit `f23ba7cb`. It needs an allocation, a fallback on a full volume, its own rules for late writes, and four outcomes in the replay |
 | **Blocks inside the entry** | 3 | 3 ×, less after [compression](log-bytes.md) | Chosen. The entry alone decides, as before, and the replay rewrites the blocks |
 
 `scripts/compare-commit-designs.sh` in that commit ran three times on an idle machine with 32 cores: 16 nodes, D = 0.5 ms, `-O2` without profiles, incompressible data.
@@ -56,3 +56,5 @@ The entry needs one command less and no new space, so it wins.
 ## Left to do
 
 - Writes of 64 KiB, and so frames, still take 2 D. A limit that follows the load of the disk could give them 40% more on an idle one.
+- A write of 4 KiB reaches 1,170/s instead of the 1,400 of 1.3.0, which was measured on 2 nodes with profiles. It spends 0.35 ms outside the disk, in wakeups and in code without a hot spot.
+  In a large file it also embeds an extent node, and so sends 26 kB.

@@ -46,3 +46,9 @@ An entry of 1.3.1 had 847 bytes and took 2.14 sectors, over 10,397 entries of th
 
 A local scratch file is now at the minimum of this design: two commits of one sector in two copies. Fewer commands need fewer commits.
 With sectors of 4 KiB, compression saves nothing for it.
+
+## Left to do
+
+A recovery reads both copies of the ring twice, 8.4 MB: once for the targets of late writes, and once for the replay. Reading only from the tail was rejected by reasoning:
+it would miss a long run of dropped entries, and the older copies of the slot's sectors. Reusing the first plan, as the repair does, would halve it.
+The 4.2 MB of a join are written once per slot, and let a replay tell torn sectors from damaged ones.
