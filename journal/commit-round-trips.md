@@ -5,9 +5,14 @@
 Release 1.3.1 writes new blocks before their log entry, because [a replay cannot tell a torn block from a damaged one](bugs/two_damaged_sectors_undo_write.md).
 So a small write, and each change of a directory whose bucket has a block, took two disk round trips (D).
 
-That is also the whole regression of `durability=close`. `tar -x` has three commits per file there: the create, the first write with the intent, and the close.
-The first two have blocks, so 3 D became 5 D. At a disk latency of 5 ms, a file took 28.4 ms with 1.3.1 and takes 18.2 ms now, with 8.7 and 8.5 write commands.
-The rules of deferral were the first suspect, and were not the cause.
+The regression of `tar -x` with `durability=close`, from 2 D to 5 D per file, has two causes:
+
+| Cause | Cost | Now |
+|---|---|---|
+| The create and the first write have blocks | 2 D | Removed. At a disk latency of 5 ms, a file took 28.4 ms with 1.3.1 and takes 18.2 ms |
+| Since `774fda3d`, the intent comes with the first write instead of the create, so that no loss can pass for an empty file | 1 D | Kept, since it prevents a silent loss |
+
+The first guess was that the blocks explained all of it. Only the comparison with 1.3.0 below showed the third commit.
 
 ## Options
 
@@ -38,6 +43,15 @@ The ring's advantage is for large commits, and neither design can afford those: 
 Below that the two are equal, except for a stream of 32 KiB writes on a limited disk, where the ring is 23% faster and the entry 8% slower than before.
 The entry needs one command less and no new space, so it wins.
 
+On 2 nodes of the same idle machine, `dd bs=4k count=3000` and `tar -x` of `/usr/include/linux` alternated three times, both builds with the profiles of 1.3.0:
+
+| | 1.3.0 | `1dff2db0` | Target |
+|---|---|---|---|
+| Writes/s, zeros | 1,410, 1,439, 1,408 | 1,428, 1,417, 1,362 | 1,400 |
+| Writes/s, random data | 1,412, 1,443, 1,401 | 1,290, 1,220, 1,194 | 1,400 |
+| `tar -x`, ms per file | 3.92, 3.91, 4.11 | 3.97, 4.15, 4.11 | 5 |
+| The same with `durability=close` | 1.67, 1.65, 1.74 | 2.42, 2.58, 2.53 | 2.5 |
+
 ## Rules
 
 *Invariant:* a complete entry contains its blocks, or they were durable before it was written.
@@ -56,5 +70,4 @@ The entry needs one command less and no new space, so it wins.
 ## Left to do
 
 - Writes of 64 KiB, and so frames, still take 2 D. A limit that follows the load of the disk could give them 40% more on an idle one.
-- A write of 4 KiB reaches 1,170/s instead of the 1,400 of 1.3.0, which was measured on 2 nodes with profiles. It spends 0.35 ms outside the disk, in wakeups and in code without a hot spot.
-  In a large file it also embeds an extent node, and so sends 26 kB.
+- Incompressible writes of 4 KiB miss 1,400/s. In a large file each one also embeds an extent node, and so sends 26 kB. The daemon's profile has no hot spot.
