@@ -1,6 +1,7 @@
 """Access to the device of a cluster's stand-in, with the layout for sectors of 512 bytes."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import struct
@@ -16,6 +17,7 @@ BITS_PER_BITMAP_SECTOR = 3840
 LOG_OFFSET, RING_SIZE = 2 * MIB, MIB // 2 - BLOCK_SIZE
 RING_OFFSET = LOG_OFFSET + BLOCK_SIZE
 LOG_SECTOR_HEADER = struct.Struct("<IQQHH")
+ZSTD_MAGIC, MAX_COMPRESSED_CONTENT_SIZE = bytes.fromhex("28b52ffd"), MIB // 8
 CHECKPOINT_TIMEOUT = 3  # A node checkpoints its log after 1 s.
 
 
@@ -75,6 +77,23 @@ def read_log_entries(cluster: Cluster) -> dict[int, bytes]:
         payload = ring[position + LOG_SECTOR_HEADER.size : position + SECTOR_SIZE]
         entries[offset] = entries.get(offset, b"") + payload
     return entries
+
+
+def decompress_log_entry(entry: bytes) -> bytes:
+    """Returns the plain encoding of a value of read_log_entries()."""
+    if not entry.startswith(ZSTD_MAGIC):
+        return entry
+    zstd = ctypes.CDLL("libzstd.so.1")
+    plain = ctypes.create_string_buffer(MAX_COMPRESSED_CONTENT_SIZE)
+    frame_size = zstd.ZSTD_findFrameCompressedSize(entry, ctypes.c_size_t(len(entry)))
+    if frame_size < 0:
+        raise RuntimeError(f"the compressed log entry of {len(entry)} bytes is incomplete")
+    size = zstd.ZSTD_decompress(
+        plain, ctypes.c_size_t(len(plain)), entry, ctypes.c_size_t(frame_size)
+    )
+    if size < 0:
+        raise RuntimeError(f"ZSTD_decompress failed with code {-size}")
+    return plain.raw[:size]
 
 
 def list_log_entries(cluster: Cluster) -> list[int]:

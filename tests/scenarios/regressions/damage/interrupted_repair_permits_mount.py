@@ -14,7 +14,7 @@ import sys
 import time
 from typing import BinaryIO
 
-from disk_image import LOG_OFFSET, damage_entry_and_copy, read_log_entries
+from disk_image import LOG_OFFSET, damage_entry_and_copy, decompress_log_entry, read_log_entries
 from fault_cluster import BINARY, MIB, Cluster, exit_with_verdict, read_file, run_rollfs, write_file
 
 IS_CONTROL = "--control" in sys.argv
@@ -24,7 +24,8 @@ BITMAP_TYPE, FILE_COUNT = 6, 200
 def list_bitmap_entries(cluster: Cluster) -> list[int]:
     """Returns the offsets of the bitmap updates in log 0 (docs/design/disk-format.md)."""
     offsets = []
-    for offset, entry in read_log_entries(cluster).items():
+    for offset, stored_entry in read_log_entries(cluster).items():
+        entry = decompress_log_entry(stored_entry)
         update_position = 52
         for _ in range(struct.unpack_from("<I", entry, 44)[0]):
             update_type, payload_size = struct.unpack_from("<HH", entry, update_position + 16)
