@@ -54,3 +54,12 @@ Each change still costs every reader the index and its extent nodes. A directory
 
 Each node that knew the directory [scanned its parent](remote-renames.md) for the new name. The renaming node now leaves the hash of that name in
 the value of the `directory_name` lock. The follower verifies it in one bucket and scans only if that fails, so no protocol feature gates it.
+
+## Planted bugs
+
+| Bug | Caught by |
+|---|---|
+| The reply to a create reads the size of its new file | `OperationsTest.CreateWithoutExclDoesNotReadTheSizeOfItsNewFile` |
+| A move locks no ancestor | `DirectoryMoveTest.RandomMovesFormNoCycle`, `NamespaceRaceTest.OnlyOneOfTwoCrossedDirectoryRenamesSucceeds` |
+| A writer lists no changed bucket | The three tests `LargeDirectoryTest.Reader*` |
+| A rename leaves no hint | `LargeDirectoryTest.FollowerFindsARenamedDirectoryWithoutAScan` |

@@ -63,6 +63,10 @@ probably because of the splits. No capacity search was run.
 - The first version restarted a rename whenever its target appeared between two reads. `NameReplacementTest` counted 694 restarts in 400 calls; it now only locks its bucket again.
 - A guard of the directory's lock in CW counted as proof that no other node has a pending name. No earlier operation held one while it checked a second name.
 
+## Planted bug
+
+`GeneralPendingNameTest.NoLocalCallSeesARenameBeforeItsCommit` fails if a rename releases the guards of its pending source before the commit.
+
 ## Left to do
 
 - A split still takes the index lock in EX, and stops the directory. Forwarding records would let it run under the bucket lock during a term.
