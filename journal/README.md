@@ -48,6 +48,8 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 
 - [shared-directories](shared-directories.md): Bucket locks for a directory that many nodes write
 - [name-locks](name-locks.md): Scratch files lock their name instead of a bucket
+- [general-pending-names](general-pending-names.md): Every new name in a shared directory is pending
+- [directory-cliffs](directory-cliffs.md): Creates without `O_EXCL`, moves and renames of directories, and readers of a changing one
 - [name-path](name-path.md): Five protocols for scratch names, and the commit of a create outside the directory lock
 - [operation-shipping](operation-shipping.md): Bucket locks compared with shipping operations to an owner
 - [bucket-epoch](bucket-epoch.md): A random epoch validates the lock values of buckets
