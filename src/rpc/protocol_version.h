@@ -43,6 +43,8 @@ inline constexpr ProtocolFeature kBucketHistoryFeature{kProtocol14};
 inline constexpr ProtocolFeature kLogCompressionFeature{kProtocol14};
 // Terms of busy directories: their field in the index, kTally entries and Channel::kDirectoryTerm.
 inline constexpr ProtocolFeature kDirectoryTermFeature{kProtocol14};
+// The adopter of a vacant slot is chosen by rendezvous hashing.
+inline constexpr ProtocolFeature kStableAdopterFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

@@ -13,11 +13,18 @@ constexpr Duration kRetryInterval = 250ms;
 // No slot has this number. A stopping member holds the lock in PR from before its last attempt to
 // free its orphans until it has released its slot. The next one to stop waits for that with EX.
 constexpr uint64_t kStopLockNumber = uint64_t{1} << 16U;
+// A member holds this lock in PR until its stop, so only the last one to stop can get EX.
+constexpr uint64_t kRunningLockNumber = kStopLockNumber + 1;
 constexpr Duration kStopLockTimeout = 20s;
 constexpr Duration kReleasePollInterval = 10ms;
 constexpr Duration kLogCloseTimeout = 10s;
 constexpr Duration kDrainIdleTimeout = 100ms;
 constexpr StateSection kExcessOrphanSection{"fs.excess_orphans"};
+
+bool holds_slot_lock(const Volume& volume, uint64_t number) {
+  return volume.locks.inspect_lock(make_lock_name(LockType::kSlot, number))
+      .holders.contains(volume.get_node_id());
+}
 
 Task<Result<>> wait_for_closed_log(const Volume& volume, SlotIndex slot) {
   while (true) {
@@ -48,13 +55,14 @@ SlotAdopter::SlotAdopter(Volume& volume, SlotTable& table, SpaceManager& space,
 
 Task<Result<>> SlotAdopter::prepare_downconversion(LockName name, LockMode /*granted_mode*/,
                                                    LockMode /*target_mode*/, LockValue& /*value*/) {
+  if (name.number == kRunningLockNumber) {
+    co_return {};
+  }
   if (name.number != kStopLockNumber) {
     co_return co_await volume_.log.checkpoint();
   }
   // The next holder tries the lock of this slot only once.
-  while (!own_slot_guard_ &&
-         volume_.locks.inspect_lock(make_lock_name(LockType::kSlot, volume_.slot))
-             .holders.contains({volume_.slot, volume_.incarnation})) {
+  while (!own_slot_guard_ && holds_slot_lock(volume_, volume_.slot)) {
     co_await sleep_for(volume_.get_loop(), kReleasePollInterval);
   }
   co_return {};
@@ -74,6 +82,7 @@ Task<Result<>> SlotAdopter::start() {
   CO_TRY(co_await pending_names_.adopt_names(table_));
   extender_.start();
   tasks_.spawn(run());
+  tasks_.spawn(acquire_running_lock());
   co_return {};
 }
 
@@ -97,27 +106,9 @@ void SlotAdopter::take_entry(TablePosition position) {
 
 void SlotAdopter::handle_view_change() {
   space_.apply_view();
+  vacant_slots_.apply_view(*volume_.view, volume_.slot);
   is_scan_due_ = true;
   view_changed_.notify_all();
-}
-
-// Every vacant slot has one adopter in each view. The slot lock arbitrates between views.
-std::vector<SlotIndex> SlotAdopter::list_assigned_slots() const {
-  const View& view = *volume_.view;
-  std::vector<bool> is_occupied(volume_.superblock.slot_count);
-  for (const Member& member : view.members) {
-    is_occupied[member.id.slot] = true;
-  }
-  for (const PendingRecovery& recovery : view.recoveries) {
-    is_occupied[recovery.id.slot] = true;
-  }
-  std::vector<SlotIndex> slots;
-  for (SlotIndex slot = 0; slot < view.used_slot_count && !view.members.empty(); ++slot) {
-    if (!is_occupied[slot] && view.members[slot % view.members.size()].id.slot == volume_.slot) {
-      slots.push_back(slot);
-    }
-  }
-  return slots;
 }
 
 size_t SlotAdopter::count_excess_orphans() {
@@ -153,6 +144,7 @@ Task<Result<>> SlotAdopter::adopt_quota_shares(SlotTable& source) {
 
 // Moves the entries into this node's table, so that the slot is free for the next member at once.
 Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
+  count_probe("fs.slot_checked");
   const bool was_occupied = volume_.view->find_member_in_slot(slot) != nullptr;
   const Result<SectorPtr> sector =
       co_await volume_.log.load_sector(volume_.superblock.get_slot_header_offset(slot));
@@ -218,10 +210,14 @@ Task<Result<>> SlotAdopter::adopt_slot(SlotIndex slot) {
   co_return {};
 }
 
+// The slot lock arbitrates between the adopters of different views.
 Task<Result<>> SlotAdopter::adopt_assigned_slots() {
   Result<> first_error;
-  for (const SlotIndex slot : list_assigned_slots()) {
+  for (const SlotIndex slot : vacant_slots_.take_due_slots()) {
     const Result<> result = co_await adopt_slot(slot);
+    if (!result) {
+      vacant_slots_.repeat_check(slot);
+    }
     if (!result && result.error().code == kErrorCorrupt) {
       log_error("cannot adopt slot {}; run fsck: {}", slot, result.error().to_string());
     } else if (first_error) {
@@ -259,6 +255,29 @@ Task<> SlotAdopter::run() {
   }
 }
 
+// Without the lock, this member only causes further scans.
+Task<> SlotAdopter::acquire_running_lock() {
+  if (Result<LockGuard> guard =
+          co_await volume_.lock(LockType::kSlot, kRunningLockNumber, LockMode::kProtectedRead)) {
+    running_guard_ = std::move(*guard);
+  }
+}
+
+// Fails with EAGAIN if another member will scan all slots after this call has begun. The master
+// gets each release before the request of its sender, so it grants the last request.
+Task<Result<>> SlotAdopter::check_last_to_stop() {
+  const LockName name = make_lock_name(LockType::kSlot, kRunningLockNumber);
+  running_guard_ = {};
+  volume_.locks.release_when_idle(name);
+  while (holds_slot_lock(volume_, kRunningLockNumber)) {
+    co_await sleep_for(volume_.get_loop(), 1ms);
+  }
+  const LockGuard guard = CO_TRY(co_await volume_.lock(LockType::kSlot, kRunningLockNumber,
+                                                       LockMode::kExclusive, LockQueueing::kTry));
+  volume_.locks.release_when_idle(name);
+  co_return {};
+}
+
 Task<Result<>> SlotAdopter::adopt_unlocked_slots() {
   const auto acquire_stop_lock = [this](LockMode mode) {
     return run_with_timeout(volume_.get_loop(), kStopLockTimeout,
@@ -268,7 +287,12 @@ Task<Result<>> SlotAdopter::adopt_unlocked_slots() {
   if (const Result<LockGuard> guard = co_await acquire_stop_lock(LockMode::kExclusive); !guard) {
     first_error = Failure(guard.error());
   }
-  for (SlotIndex slot = 0; slot < volume_.view->used_slot_count; ++slot) {
+  const Result<> is_last =
+      co_await run_with_timeout(volume_.get_loop(), kStopLockTimeout, check_last_to_stop());
+  // A failed member keeps the lock, and scans nothing.
+  const bool needs_scan =
+      is_last || is_last.error().code != EAGAIN || volume_.view->has_unreachable_node();
+  for (SlotIndex slot = 0; needs_scan && slot < volume_.view->used_slot_count; ++slot) {
     const bool is_recovering = std::ranges::any_of(
         volume_.view->recoveries,
         [slot](const PendingRecovery& recovery) { return recovery.id.slot == slot; });

@@ -4,6 +4,7 @@
 #include "fs/directory/pending_names.h"
 #include "fs/space/orphan_reclaimer.h"
 #include "fs/space/table_extender.h"
+#include "fs/space/vacant_slots.h"
 
 namespace rollfs {
 
@@ -15,7 +16,7 @@ class SlotAdopter : private LockHooks {
   // Locks and loads this node's own table, then starts to watch the other slots.
   Task<Result<>> start();
   void handle_view_change();
-  // Also adopts the tables of the members that have stopped, whose orphans this node may have kept
+  // The last member to stop also adopts the tables of the others, whose orphans it may have kept
   // open. Requires that it has dropped its references.
   Task<> stop();
   // Call when the table no longer changes.
@@ -29,12 +30,13 @@ class SlotAdopter : private LockHooks {
                                         LockValue& value) override;
 
   void take_entry(TablePosition position);
-  [[nodiscard]] std::vector<SlotIndex> list_assigned_slots() const;
   // Removes the freed orphans from `excess_orphans_`, and returns the number of the others.
   size_t count_excess_orphans();
   Task<Result<>> adopt_quota_shares(SlotTable& source);
   Task<Result<>> adopt_slot(SlotIndex slot);
   Task<Result<>> adopt_assigned_slots();
+  Task<> acquire_running_lock();
+  Task<Result<>> check_last_to_stop();
   Task<Result<>> adopt_unlocked_slots();
   void log_departure();
   Task<> run();
@@ -48,7 +50,9 @@ class SlotAdopter : private LockHooks {
   QuotaManager& quotas_;
   TableExtender extender_{volume_, table_, space_};
   LockGuard own_slot_guard_;
+  LockGuard running_guard_;
   LockGuard stop_guard_;
+  VacantSlots vacant_slots_;
   std::set<RecordNumber> excess_orphans_;  // Adopted while this node's table was nearly congested.
   std::vector<NodeId> member_ids_;         // As of the last scan.
   bool is_scan_due_ = true;
