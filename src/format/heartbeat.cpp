@@ -55,6 +55,8 @@ struct PackedLag {
   static constexpr uint8_t kIsDiskBusy = 1;
   static constexpr uint8_t kIsCpuBusy = 2;
   static constexpr uint8_t kHasFailedPeerLink = 4;
+  static constexpr uint8_t kIsCongested = 8;
+  static constexpr uint8_t kHasWorkingLink = 16;
 
   Le16 disk_latency_ms;
   Le16 run_delay_ms;
@@ -86,7 +88,9 @@ Duration decode_duration(Le16 duration) { return duration.value() * kDurationUni
 PackedLag pack_lag(const LagReport& lag) {
   const int flags = (lag.is_disk_busy ? PackedLag::kIsDiskBusy : 0) |
                     (lag.is_cpu_busy ? PackedLag::kIsCpuBusy : 0) |
-                    (lag.has_failed_peer_link ? PackedLag::kHasFailedPeerLink : 0);
+                    (lag.has_failed_peer_link ? PackedLag::kHasFailedPeerLink : 0) |
+                    (lag.is_congested ? PackedLag::kIsCongested : 0) |
+                    (lag.has_working_link ? PackedLag::kHasWorkingLink : 0);
   return {std::min<int64_t>(lag.disk_latency / 1ms, UINT16_MAX),
           std::min<int64_t>(lag.run_delay / 1ms, UINT16_MAX),
           std::min<int64_t>(lag.round_trip_time / 1ms, UINT16_MAX),
@@ -101,7 +105,9 @@ LagReport unpack_lag(const PackedLag& packed) {
           .round_trip_time = packed.round_trip_ms.value() * 1ms,
           .is_disk_busy = (packed.flags & PackedLag::kIsDiskBusy) != 0,
           .is_cpu_busy = (packed.flags & PackedLag::kIsCpuBusy) != 0,
-          .has_failed_peer_link = (packed.flags & PackedLag::kHasFailedPeerLink) != 0};
+          .has_failed_peer_link = (packed.flags & PackedLag::kHasFailedPeerLink) != 0,
+          .is_congested = (packed.flags & PackedLag::kIsCongested) != 0,
+          .has_working_link = (packed.flags & PackedLag::kHasWorkingLink) != 0};
 }
 
 void append_keys(Bytes& output, const std::vector<WaitKey>& keys) {

@@ -43,6 +43,9 @@ struct LagReport {
   bool is_disk_busy = false;
   bool is_cpu_busy = false;
   bool has_failed_peer_link = false;  // To a member other than the coordinator.
+  // The verdicts of CongestionMeter. Release 1.3.1 ignores both, and reports neither.
+  bool is_congested = false;
+  bool has_working_link = false;
 
   bool operator==(const LagReport&) const = default;
 };

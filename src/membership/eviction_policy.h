@@ -62,6 +62,12 @@ inline Duration get_link_timeout(const Timeouts& timeouts) {
          (3 * timeouts.heartbeat_interval);
 }
 
+// Replaces it for a congested link. With the recovery, it fits in the 30 s for which a call may
+// stall.
+inline Duration get_congested_link_timeout(const Timeouts& timeouts) {
+  return timeouts.partial_failure + timeouts.silence;
+}
+
 // Returns nothing until a link is overdue or has failed for get_link_timeout(). Then
 // returns a small set of members, possibly with the coordinator, without which no link has reached
 // the noise threshold. A tie keeps the member with fewer `recent_failures`, since links recover

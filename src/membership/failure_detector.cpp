@@ -131,6 +131,10 @@ Task<Result<ClusterHealth>> assess_cluster(MembershipContext& context, LocalMemb
   const TimePoint now = context.loop.get_time();
   cluster.has_failure = !links.empty() || !disk_silences.empty();
   apply_reports(cluster, context, member);
+  std::erase_if(links, [&](const FailedLink& link) {
+    return link.duration < get_congested_link_timeout(view.timeouts) &&
+           member.get_lag_detector().is_link_congested(link.first, link.second);
+  });
   FailureHistory& history = member.get_failure_history();
   apply_history(cluster, links, disk_silences, history, view.timeouts, now);
   // The link to a node that does not run can time out before a new coordinator sees its silence.

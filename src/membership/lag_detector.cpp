@@ -71,9 +71,11 @@ void LagDetector::classify_members(const View& view, TimePoint now) {
       continue;
     }
     const bool is_coordinator = id == view.coordinator;
-    const Symptom symptom = find_symptom(
+    Symptom symptom = find_symptom(
         record, is_coordinator ? baseline.coordinator_delay : record.report.coordinator_delay,
         is_coordinator, view.timeouts);
+    symptom.is_busy |=
+        symptom.cause == LagCause::kSlowLink && is_link_congested(id, view.coordinator);
     const bool is_member_link = symptom.cause == LagCause::kSlowLink && !is_coordinator;
     const bool is_outlier =
         symptom.lag / kOutlierFactor > (is_member_link ? baseline.link_lag : baseline.local_lag);
@@ -178,6 +180,16 @@ LagCause LagDetector::get_demotion_cause(NodeId id) const {
 std::optional<EvictionCause> LagDetector::find_eviction_cause(NodeId id) const {
   const auto entry = records_.find(id);
   return entry == records_.end() ? std::nullopt : entry->second.eviction_cause;
+}
+
+bool LagDetector::is_link_congested(NodeId first, NodeId second) const {
+  if (!records_.contains(first) || !records_.contains(second)) {
+    return false;
+  }
+  const LagReport& first_report = records_.at(first).report;
+  const LagReport& second_report = records_.at(second).report;
+  return (first_report.is_congested || second_report.is_congested) &&
+         first_report.has_working_link && second_report.has_working_link;
 }
 
 std::string LagDetector::describe_lag(NodeId id) const {

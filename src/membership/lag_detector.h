@@ -23,6 +23,8 @@ class LagDetector {
   // True if the last heartbeat of `id` counts toward its eviction, provided that the others are
   // prompt.
   [[nodiscard]] bool has_severe_lag(NodeId id) const;
+  // True if an end of the link reports congestion, and neither is cut off.
+  [[nodiscard]] bool is_link_congested(NodeId first, NodeId second) const;
   // Returns the figures of its last heartbeat, for the log.
   [[nodiscard]] std::string describe_lag(NodeId id) const;
 

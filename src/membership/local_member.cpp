@@ -55,6 +55,8 @@ void LocalMember::add_reports(Heartbeat& heartbeat) {
       {read_cpu_time(context_.environment), context_.volume_disk.get_transferred_size()}, now);
   if (view_) {
     heartbeat.lag = lag;
+    heartbeat.lag->is_congested = congestion_meter_.is_congested(now);
+    heartbeat.lag->has_working_link = congestion_meter_.has_working_link(now);
     if (context_.callbacks.report_stall && heartbeat.unreachable_peers.empty()) {
       heartbeat.stall = context_.callbacks.report_stall();
     }
@@ -77,7 +79,12 @@ Task<> LocalMember::sample_lag() {
     now = context_.loop.get_time();
     lag_meter_.record_delays(
         now - due_time, view_ ? context_.messenger.get_round_trip_time(view_->coordinator) : 0s);
-    for (const LinkFailure& failure : context_.messenger.get_link_failures()) {
+    const std::vector<LinkFailure> failures = context_.messenger.get_link_failures();
+    if (view_) {
+      congestion_meter_.record_sample(*view_, failures,
+                                      context_.messenger.get_responsive_peer_count() > 0, now);
+    }
+    for (const LinkFailure& failure : failures) {
       if (!failure.is_process_dead) {
         lag_meter_.record_link_failure(failure.peer == view_->coordinator, failure.duration, now);
       }
@@ -145,7 +152,8 @@ std::vector<UnreachablePeer> LocalMember::probe_links() {
     return peer.duration >= (is_suspect ? timeouts_.silence : get_link_test_delay(timeouts_)) ||
            failure_history_.is_urgent(now - peer.duration, timeouts_, now);
   };
-  if (std::ranges::any_of(peers, needs_link_tests)) {
+  // The tests would add to a congestion, and prove nothing in it.
+  if (std::ranges::any_of(peers, needs_link_tests) && !congestion_meter_.is_congested(now)) {
     for (const NodeId peer : list_tested_peers(*view_, id_)) {
       context_.messenger.probe_peer(peer);
     }

@@ -3,6 +3,7 @@
 
 #include "base/saved_state.h"
 #include "membership/admission.h"
+#include "membership/congestion_meter.h"
 #include "membership/failure_history.h"
 #include "membership/heartbeat_writer.h"
 #include "membership/lag_detector.h"
@@ -106,6 +107,7 @@ class LocalMember {
   uint64_t observed_success_count_ = 0;  // Of `heartbeats_`, at the last observe_members().
   FailureHistory failure_history_;
   LagMeter lag_meter_;
+  CongestionMeter congestion_meter_;
   LagDetector lag_detector_;
   uint64_t report_count_ = 0;
   std::optional<StallReport> stall_;

@@ -64,7 +64,8 @@ Session::Session(SessionContext& context, PeerAddress peer)
     : context_(context),
       retry_delay_(kMinRetryDelay),
       peer_(std::move(peer)),
-      link_task_(context.environment.loop) {}
+      link_task_(context.environment.loop),
+      replacement_task_(context.environment.loop) {}
 
 void Session::add_message(Channel channel, ByteSpan message) {
   if (batches_.get_open_messages().size() + message.size() > Transport::kMaxMessageSize) {
@@ -377,10 +378,33 @@ bool Session::handle_tick() {
   }
   if (connection_ != nullptr && awaits_acknowledgement() &&
       std::min(progress_tick_count_, connection_tick_count_) > kStallTickCount) {
-    count_probe("rpc.stalled_connection");
-    restart_link(nullptr);
+    replace_stalled_connection();
+  } else if (replacement_ || replacement_task_.get_task_count() > 0) {
+    replacement_task_.cancel_all();
+    replacement_.reset();
   }
   return in_use_tick_count_ > 0 || awaits_acknowledgement() || is_responsive();
+}
+
+// The stalled connection stays until the new one is authenticated. On a congested link it is more
+// likely to recover than the handshake is to succeed.
+void Session::replace_stalled_connection() {
+  if (replacement_) {
+    prepared_connection_ = *std::exchange(replacement_, std::nullopt);
+    restart_link(nullptr);
+  } else if (replacement_task_.get_task_count() == 0) {
+    count_probe("rpc.stalled_connection");
+    replacement_task_.spawn(prepare_replacement());
+  }
+}
+
+Task<> Session::prepare_replacement() {
+  Result<std::unique_ptr<Connection>> connection = co_await run_with_timeout(
+      context_.environment.loop, kHandshakeTimeout,
+      connect_to_peer(context_.environment, context_.credentials, peer_.address));
+  if (connection || connection.error().code != ETIMEDOUT) {
+    replacement_ = connection ? std::move(*connection) : nullptr;
+  }
 }
 
 bool Session::is_probe_due() const {

@@ -87,6 +87,8 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   // Time is counted in ticks, so the message path reads no clock and sets no timer, and a pause of
   // this process is not blamed on the peer.
   bool handle_tick() override;
+  void replace_stalled_connection();
+  Task<> prepare_replacement();
   [[nodiscard]] bool is_probe_due() const;
   void mark_in_use();
   [[nodiscard]] bool awaits_acknowledgement() const;
@@ -118,7 +120,10 @@ class Session final : private SessionScheduler::Client, private FrameHandler {
   Duration round_trip_time_{};
   PeerAddress peer_;
   std::unique_ptr<Connection> prepared_connection_;  // For the next open_connection().
+  // For a stalled connection. It is null if the handshake has failed other than by its timeout.
+  std::optional<std::unique_ptr<Connection>> replacement_;
   TaskScope link_task_;
+  TaskScope replacement_task_;
 };
 
 }  // namespace rollfs

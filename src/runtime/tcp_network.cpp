@@ -23,6 +23,11 @@ Result<FileDescriptor> create_socket(const addrinfo& address) {
       !enable_option(socket, SOL_SOCKET, SO_KEEPALIVE)) {
     return make_system_error("create a TCP socket");
   }
+  // Five lost packets in a row would otherwise stall a connection for over 6 s. Linux before 6.15
+  // lacks the option.
+  constexpr int kMaxRetransmissionTimeoutOption = 44;  // TCP_RTO_MAX_MS
+  const int timeout_ms = 1000;
+  std::ignore = ::setsockopt(socket.get(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption, &timeout_ms, sizeof(timeout_ms));
   return socket;
 }
 

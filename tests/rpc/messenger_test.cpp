@@ -220,6 +220,18 @@ TEST_F(MessengerTest, ReportsOneWayFailureOnBothNodesUntilItHeals) {
   }
 }
 
+TEST_F(MessengerTest, KeepsAStalledConnectionUntilAHandshakeSucceeds) {
+  start_cluster(2);
+  exchange_message();
+  simulator_->set_link_blocked("node1", "node0", true);
+  nodes_[0].send_text(nodes_[1], "unacknowledged");
+  simulator_->run_for(12s);
+  ASSERT_GT(probes_.get_count("rpc.stalled_connection"), 0);
+  nodes_[0].send_text(nodes_[1], "late");
+  simulator_->run_for(10ms);
+  EXPECT_THAT(nodes_[1].received[0], testing::ElementsAre("unacknowledged", "late"));
+}
+
 TEST_F(MessengerTest, DoesNotBlameOwnPauseOnPeer) {
   start_cluster(2);
   exchange_message();
