@@ -45,6 +45,8 @@ inline constexpr ProtocolFeature kLogCompressionFeature{kProtocol14};
 inline constexpr ProtocolFeature kDirectoryTermFeature{kProtocol14};
 // The adopter of a vacant slot is chosen by rendezvous hashing.
 inline constexpr ProtocolFeature kStableAdopterFeature{kProtocol14};
+// ScratchTimesKind::kRelay.
+inline constexpr ProtocolFeature kScratchTimeRelayFeature{kProtocol14};
 
 // In ascending order.
 inline constexpr std::array kSupportedVersions{kProtocol13, kProtocol14};

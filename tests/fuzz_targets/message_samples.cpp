@@ -85,6 +85,7 @@ std::vector<OpenFileMessage> list_open_file_samples(InodeId file) {
 
 std::vector<ScratchTimesMessage> list_scratch_times_samples() {
   return {{kSampleVersion, ScratchTimesKind::kRequest},
+          {kSampleVersion, ScratchTimesKind::kRelay, {{1, {2, 3}}}, {0, 4}},
           {kSampleVersion, ScratchTimesKind::kBatch, {{1, {2, 3}}}}};
 }
 
@@ -121,7 +122,7 @@ Bytes encode_sample(const ForwardingMessage& message) {
 }
 
 Bytes encode_sample(const ScratchTimesMessage& message) {
-  return encode_scratch_times(message.version, message.kind, message.times);
+  return encode_scratch_times(message.version, message.kind, message.times, message.relay_slots);
 }
 
 Bytes encode_sample(const MembershipMessage& message) {

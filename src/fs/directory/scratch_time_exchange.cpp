@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "rpc/messenger.h"
 
 namespace rollfs {
 namespace {
@@ -30,10 +31,13 @@ DirectoryTimesRecord merge_times(const DirectoryTimesRecord& first,
 }
 
 Bytes encode_scratch_times(ProtocolVersion version, ScratchTimesKind kind,
-                           std::span<const DirectoryTimesRecord> times) {
+                           std::span<const DirectoryTimesRecord> times, SlotRange relay_slots) {
   Bytes message;
   message.reserve(sizeof(ScratchTimesHeader) + (times.size() * kDirectoryTimesSize));
   append_packed(message, ScratchTimesHeader{version.major, version.minor, kind});
+  if (kind == ScratchTimesKind::kRelay) {
+    append_packed(message, std::array<Le16, 2>{relay_slots.first, relay_slots.last});
+  }
   for (const DirectoryTimesRecord& record : times) {
     append_bytes(message, encode_directory_times(record));
   }
@@ -43,14 +47,18 @@ Bytes encode_scratch_times(ProtocolVersion version, ScratchTimesKind kind,
 Result<ScratchTimesMessage> decode_scratch_times(ByteSpan message) {
   ByteReader reader(message);
   const auto header = reader.read<ScratchTimesHeader>();
+  const SlotRange relay_slots = header.kind == ScratchTimesKind::kRelay
+                                    ? SlotRange{reader.read<Le16>(), reader.read<Le16>()}
+                                    : SlotRange{};
   if (reader.has_failed() || reader.get_remaining().size() % kDirectoryTimesSize != 0) {
     return make_error(EPROTO, "a message of scratch times has {} bytes", message.size());
   }
-  if (header.kind > ScratchTimesKind::kReplyEnd) {
+  if (header.kind > ScratchTimesKind::kRelay) {
     return make_error(EPROTO, "a message of scratch times has the unknown kind {}",
                       static_cast<int>(header.kind));
   }
-  ScratchTimesMessage decoded{{header.major_version, header.minor_version}, header.kind};
+  ScratchTimesMessage decoded{
+      {header.major_version, header.minor_version}, header.kind, {}, relay_slots};
   decoded.times.reserve(reader.get_remaining().size() / kDirectoryTimesSize);
   for (Metadata record{MetadataType::kDirectoryTimes}; !reader.is_complete();) {
     const ByteSpan payload = reader.read_bytes(kDirectoryTimesSize);
@@ -159,6 +167,14 @@ void ScratchTimeExchange::send_batch() {
       times.push_back(known->times);
     }
   }
+  if (!times.empty() && is_coordinator() && volume_.view->members.size() > kMaxSmallClusterSize &&
+      volume_.has_feature(kScratchTimeRelayFeature)) {
+    for (const Relay& relay : choose_relays(*volume_.view)) {
+      count_probe("fs.scratch_times_sent");
+      send_times({&relay.id, 1}, times, ScratchTimesKind::kRelay, relay.slots);
+    }
+    return;
+  }
   std::vector<NodeId> receivers;
   for (const Member& member : volume_.view->members) {
     if (!times.empty() && member.id.slot != volume_.slot &&
@@ -172,13 +188,15 @@ void ScratchTimeExchange::send_batch() {
 
 void ScratchTimeExchange::send_times(std::span<const NodeId> receivers,
                                      std::span<const DirectoryTimesRecord> times,
-                                     ScratchTimesKind last_kind) {
+                                     ScratchTimesKind last_kind, SlotRange relay_slots) {
   for (bool is_last = false; !is_last;) {
     const auto part = times.first(std::min(kMaxTimesPerMessage, times.size()));
     times = times.subspan(part.size());
     is_last = times.empty();
     const Bytes message = encode_scratch_times(
-        volume_.view->active_version, is_last ? last_kind : ScratchTimesKind::kBatch, part);
+        volume_.view->active_version,
+        is_last || last_kind == ScratchTimesKind::kRelay ? last_kind : ScratchTimesKind::kBatch,
+        part, relay_slots);
     for (const NodeId receiver : receivers) {
       transport_.send(receiver, Channel::kScratchTimes, message);
     }
@@ -227,6 +245,9 @@ Result<> ScratchTimeExchange::receive_message(NodeId sender, ByteSpan message) {
       times.push_back(known.times);
     }
     send_times({&sender, 1}, times, ScratchTimesKind::kReplyEnd);
+  } else if (decoded.kind == ScratchTimesKind::kRelay) {
+    send_times(list_relay_receivers(*volume_.view, volume_.get_node_id(), decoded.relay_slots),
+               decoded.times, ScratchTimesKind::kBatch);
   } else if (decoded.kind == ScratchTimesKind::kReplyEnd) {
     is_fetching_ = false;
     fetched_.notify_all();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "format/directory.h"
+#include "fs/directory/relay_groups.h"
 #include "fs/volume.h"
 #include "runtime/task_scope.h"
 
@@ -17,15 +18,17 @@ enum class ScratchTimesKind : uint8_t {
   kBatch = 0,
   kRequest = 1,  // For all the times that the receiver has.
   kReplyEnd = 2,
+  kRelay = 3,  // A batch that the receiver passes on to the members in `relay_slots`.
 };
 
 Bytes encode_scratch_times(ProtocolVersion version, ScratchTimesKind kind,
-                           std::span<const DirectoryTimesRecord> times);
+                           std::span<const DirectoryTimesRecord> times, SlotRange relay_slots = {});
 
 struct ScratchTimesMessage {
   ProtocolVersion version;
   ScratchTimesKind kind = ScratchTimesKind::kBatch;
   std::vector<DirectoryTimesRecord> times;
+  SlotRange relay_slots;
 
   bool operator==(const ScratchTimesMessage&) const = default;
 };
@@ -86,7 +89,7 @@ class ScratchTimeExchange {
   ScratchTimes& merge_change(const DirectoryTimesRecord& change, bool should_send);
   [[nodiscard]] bool is_coordinator() const;
   void send_times(std::span<const NodeId> receivers, std::span<const DirectoryTimesRecord> times,
-                  ScratchTimesKind last_kind);
+                  ScratchTimesKind last_kind, SlotRange relay_slots = {});
   Task<> fetch_times();
   Task<> run_sender();
 
