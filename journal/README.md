@@ -91,6 +91,9 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 
 - [membership](membership.md): Mechanisms of views, heartbeats and takeover
 - [separate-machines](separate-machines.md): Capacity, faults and upgrades on 32 machines, and the collapse of 1,000 nodes
+- [membership-at-scale](membership-at-scale.md): Failure domains, departed names, the scans of slots, and the relay of scratch times
+- [congestion](congestion.md): Why packet loss evicted healthy nodes, and what still does
+- [barrier-free-recovery](barrier-free-recovery.md): A design and a model of a recovery that waits for no other member
 - [slow-nodes](slow-nodes.md): Demotion and eviction of nodes that lag or are stuck
 - [repeated-failures](repeated-failures.md): Failures that end just before their timeout add up
 - [shorter-recoveries](shorter-recoveries.md): A link timeout of 7 s, and heartbeats with their issue times
