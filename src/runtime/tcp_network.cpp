@@ -27,7 +27,8 @@ Result<FileDescriptor> create_socket(const addrinfo& address) {
   // lacks the option.
   constexpr int kMaxRetransmissionTimeoutOption = 44;  // TCP_RTO_MAX_MS
   const int timeout_ms = 1000;
-  std::ignore = ::setsockopt(socket.get(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption, &timeout_ms, sizeof(timeout_ms));
+  std::ignore = ::setsockopt(socket.get(), IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+                             &timeout_ms, sizeof(timeout_ms));
   return socket;
 }
 
