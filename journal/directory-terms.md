@@ -49,7 +49,13 @@ The figures of 1.3.1 are from another machine.
 | Files that are written and renamed | 690 | 1,825 | |
 | Task directories | 90 | 1,813 | 4,037 |
 
-With pending names, `bench farm --scale 0.02 --rate 1250` on the same 16 loaded nodes had a scratch p99 of 22.8 ms in the form `write-first` and 24.6 ms in `mixed` (one run of 8 s each).
+With pending names, 64 nodes held `bench farm --scale 0.02 --rate 5000 --warm-up 4s --duration 6s`, with a clean `fsck`. That was one run each of the `-O1` build, on 32 cores with
+a load average of 35 to 65. A release build on an idle machine is still to be measured. 64 threads made 4,133 task directories/s.
+
+| Form | p50 | p99 | Messages per file | Of those, about times locks |
+|---|---|---|---|---|
+| `write-first` | 8.3 ms | 25.6 ms | 11.5 | 0.3 |
+| `mixed` | 9.1 ms | 26.9 ms | 14.1 | 0.5 |
 
 A test bounds the messages of a `mkdir` and `rmdir` on 32 nodes by 1.5 times those on 8.
 

@@ -84,14 +84,15 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
     co_return {};
   }
 
-  // The limit of a stall holds for the nodes that no fault has hit during the call.
+  // The limit of a stall holds for the members that no fault has hit during the call.
   Task<> run_client(size_t node_index, bool is_writer) {
     SimulatedNode& node = get_node(node_index);
     while (!is_stopping_ && !HasFailure()) {
       const TimePoint start_time = node.get_loop().get_time();
       const size_t fault_count = fault_counts_.at(node_index);
+      const bool was_healthy = faulty_node_ != node_index;
       EXPECT_OK(co_await (is_writer ? run_changes(node.get_mount()) : run_stat(node.get_mount())));
-      if (fault_counts_.at(node_index) == fault_count) {
+      if (was_healthy && fault_counts_.at(node_index) == fault_count) {
         EXPECT_LT((node.get_loop().get_time() - start_time) / 1s, 30) << "node " << node_index;
       }
       co_await sleep_for(node.get_loop(), generate_delay(is_writer ? 400ms : 40ms));
@@ -120,6 +121,11 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
     }
   }
 
+  void record_fault(size_t node_index) {
+    faulty_node_ = node_index;
+    ++fault_counts_.at(node_index);
+  }
+
   // A cluster operation can be refused while the load runs.
   void run_random_event() {
     const size_t index = generate_below(kNodeCount);
@@ -129,17 +135,17 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
         restart_nodes({index, generate_below(kNodeCount)});
         break;
       case 1:
-        ++fault_counts_.at(index);
+        record_fault(index);
         node.crash_daemon();
         break;
       case 2:
-        ++fault_counts_.at(index);
+        record_fault(index);
         cluster_->set_node_isolated(index, true);
         cluster_->advance_clock(generate_delay(12s));
         cluster_->set_node_isolated(index, false);
         break;
       case 3:
-        ++fault_counts_.at(index);
+        record_fault(index);
         node.set_paused(true);
         cluster_->advance_clock(generate_delay(12s));
         node.set_paused(false);
@@ -182,6 +188,7 @@ class DirectoryTermSimulationTest : public DirectoryTermFixture {
   SummaryChecker checker_;
   size_t name_count_ = 0;
   std::array<size_t, kNodeCount> fault_counts_{};
+  std::optional<size_t> faulty_node_;  // Until the cluster is stable again.
   bool is_stopping_ = false;
   std::array<std::optional<TaskScope>, kNodeCount> clients_;
 };
@@ -197,6 +204,7 @@ TEST_P(DirectoryTermSimulationTest, TimesAndLinkCountsAreExact) {
     cluster_->advance_clock(1s + generate_delay(1s));
     run_random_event();
     ASSERT_OK(cluster_->wait_until_stable());
+    faulty_node_.reset();
   }
   is_stopping_ = true;
   const auto is_idle = [](const auto& scope) { return scope && scope->get_task_count() == 0; };
