@@ -114,6 +114,7 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [verification-1.3.1](verification-1.3.1.md): The sanitizer runs and SAN scenarios of 1.3.1
 - [upgrade-1.3](upgrade-1.3.md): The whole cycle from 1.2.1 to disk format 2 under the main job
 - [upgrade-path-1.3](upgrade-path-1.3.md): Retiring protocol 1.1 and the releases before 1.2.1
+- [retiring-format-1](retiring-format-1.md): Retiring protocol 1.2, and converting disk format 1 offline
 - [mount-compatibility](mount-compatibility.md): 32-bit listings, access times, containers and thaws
 - [handover-node-state](handover-node-state.md): Moving a node's membership and locks into another process
 - [handover-process](handover-process.md): Moving a mount into another process
