@@ -3,7 +3,7 @@
 **Problem.** On separate machines, frames and assets filled the disk's link and the scratch p99 was 307 ms. With a tenth of the bandwidth, every lease
 expired, and writes that were merely slow were repeated and quarantined. [The design](../docs/design/admission-control.md) describes the result.
 
-**State.** The default target delay is 10 ms, which protects the leases. The target of 0.8 ms, which small commits need, is built and tested but not the default.
+**State.** The default target delay is 10 ms, which protects the leases in the simulation. The target of 0.8 ms, which small commits need, is built and tested but not the default.
 
 ## Where data waits
 
@@ -28,6 +28,21 @@ scratch p99 is 4.2 ms. Seed 1, 256 nodes, 15 to 30 s per figure:
 With 1,000 nodes and 0.8 ms, the p99 at 80% is 14 to 24 ms. The model's reads have 4 MiB in flight per frame, so it understates the unpaced queue. Independent jitter of 3 ms
 and a pause of the disk cost no bandwidth. A latency that rises to 50 ms costs a third of the next 5 s.
 
+## Real nodes
+
+`scripts/measure-disk-overload.py ROLLFS 0.8 0.1 --nodes 16 --scale 0.1 --rate 600 --duration 20`, with `cache_size=32M` and the quick build, on a machine that others kept busy.
+One run each. The job needs 53 MB/s, so at 80% one transfer of 64 KiB takes 1.5 ms:
+
+| Scratch p50; p99, ms | Unlimited | 80%, all of it used | A tenth |
+|---|---|---|---|
+| Unlimited window | 2.8; 12.7 | 8,100; 15,200 | 10,600; 18,900 |
+| 10 ms (default) | 2.7; 12.5 | 400; 4,400 | 8,700; 14,700 |
+| 0.8 ms, in a separate trial of 12 s | | 14; 108 | |
+
+At a tenth, no lease expired, no view changed and the slowest second had 70 calls. This job is too small to expire leases without pacing, where that second had 30.
+**The target of twice the unlimited p99 at 80% is missed,** also with 0.8 ms. The delay stayed at 5 to 10 ms while the windows were at their minimum, so data that is not paced
+or short transfers fill the queue. That was not traced.
+
 ## Wrong guesses
 
 - **Common pauses.** All nodes held their data for 20 ms at the same time of the wall clock, to measure the latency without it. One node that missed a pause raised
@@ -48,11 +63,12 @@ On 64 real nodes whose virtual machine lost a fifth to a half of its CPU time to
 
 Saturated CPUs alone did not do that: 12 nodes on 4 cores kept unlimited windows. A stand-in that shared one core with three busy loops did. Its delay is common to all
 commands, like that of a queue, but it depends on their number, so pacing bytes does not lower it. A port with too few IOPS is probably alike. Streams on two nodes were 4 to 12% slower
-with 0.8 ms, within the spread of that machine.
+with 0.8 ms in each of six figures, from one run whose repetitions differed by 15%.
 
 ## Left to do
 
 - Tell a delay that pacing lowers from one that it does not, and make 0.8 ms the default. Measure both on separate machines, where the stand-in has its own CPUs.
+- Trace the unpaced bytes at 80%, and repeat both limits with 64 nodes at full size.
 - Sample each port of a striped stand-in. Pace stores through mappings, scrubs and checkpoints.
 - Reads of assets wait with the frames: their p99 was seconds at 80% of the bandwidth.
 - Block devices are paced by the same code, but were not run. There, a write that exceeds the kernel's command timeout still counts as repeated.

@@ -54,6 +54,7 @@ TEST_F(DiskFaultTest, WritesThatWaitInTheQueueOfTheDiskAreNotRepeated) {
   simulator->run_for(1s);
   const TimePoint issue_time = first_process.get_environment().loop.get_time();
   std::vector<Task<Result<>>> writes;
+  writes.reserve(kDiskWindowCommandCount);
   for (size_t index = 0; index < kDiskWindowCommandCount; ++index) {
     writes.push_back(write_filled(*first, index * kTestSectorSize, kTestSectorSize, 2));
   }
