@@ -38,6 +38,9 @@ caching of its lookups and gains nothing. They now share it only at the rate of 
 **Found by the simulation,** in 2 of 600 seeds: after a term of over 60 s, the times record showed no recent writer, so the busy directory stopped being
 shared at the close. A writer whose clock was behind then lowered its time. The time of the index now counts as recent sharing.
 
+**Found by the gray simulation,** in 1 of 120 seeds: queries and gathers were refused while the view suspected a node. A healthy node stayed a suspect for 30 s,
+and a call waited that long. They are now sent, with a timeout.
+
 ## Gains
 
 Terms alone, before all new names became pending: an `-O1` build on 16 nodes with 2 threads each, 0.5 ms disk latency, 0.2 ms round trip, one run of 4 s on a loaded machine.

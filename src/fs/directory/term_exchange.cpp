@@ -99,10 +99,9 @@ Task<TermSummary> TermExchange::announce_tallies(TermId id, std::vector<Tally> t
   co_return {};
 }
 
-// Each tally is then in the table of a member.
+// Each tally is then in the table of a member. A suspect can stay one for long, and still answer.
 bool TermExchange::can_gather() const {
-  return is_barrier_open() && volume_.view->recoveries.empty() &&
-         !volume_.view->has_unreachable_node();
+  return is_barrier_open() && volume_.view->recoveries.empty();
 }
 
 // A member with a later view can have adopted tallies since, or know of a further writer.
@@ -130,7 +129,7 @@ Task<Result<TermSummary>> TermExchange::read_summary(TermId id) {
   if (server == nullptr) {
     co_return co_await gather_summary(id, TermMessageKind::kGather);
   }
-  if (!is_barrier_open() || server->is_unreachable()) {
+  if (!is_barrier_open()) {
     co_return make_error(kErrorTermBusy);
   }
   count_probe("fs.term_queried");
