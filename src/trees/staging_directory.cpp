@@ -39,6 +39,20 @@ std::string describe_publication(const std::string& source_id, const PinnedFile&
   return fmt::format("{} {}", source_id, copy.get_status().st_ino);
 }
 
+// Only root can move a directory without write permission for it.
+Result<> run_with_write_permission(const PinnedFile& file, const auto& move_file) {
+  const struct stat& status = file.get_status();
+  const mode_t permissions = status.st_mode & ALLPERMS;
+  if (!file.is_directory() || (permissions & S_IWUSR) != 0 || ::geteuid() == 0 ||
+      ::geteuid() != status.st_uid) {
+    return move_file();
+  }
+  TRY(check_call(::chmod(file.get_proc_path().c_str(), permissions | S_IWUSR), "set the mode"));
+  Result<> result = move_file();
+  TRY(check_call(::chmod(file.get_proc_path().c_str(), permissions), "set the mode"));
+  return result;
+}
+
 }  // namespace
 
 Result<StagingDirectory> StagingDirectory::open(const PinnedFile& parent,
@@ -95,26 +109,21 @@ Result<> StagingDirectory::publish(bool replaces) {
   TRY(check_call(::syncfs(directory.get()), "synchronize the copy"));
   TRY(discard_entry(kSourceMarker));  // No attempt may resume in a replaced tree.
   TRY(create_entry(file_, kPublishedMarker, S_IFLNK, 0, describe_publication(source_id_, copy)));
-  // Only root can move a directory without write permission for it.
-  const mode_t permissions = copy.get_status().st_mode & ALLPERMS;
-  if (!copy.is_directory() || (permissions & S_IWUSR) != 0 || ::geteuid() == 0) {
-    return move_copy(replaces);
-  }
-  TRY(check_call(::chmod(copy.get_proc_path().c_str(), permissions | S_IWUSR), "set the mode"));
-  TRY(move_copy(replaces));
-  return check_call(::chmod(copy.get_proc_path().c_str(), permissions), "set the mode");
+  return run_with_write_permission(copy, [&] { return move_copy(replaces); });
 }
 
 Result<> StagingDirectory::move_copy(bool replaces) const {
   const auto rename_copy = [this](unsigned flags) {
-    return ::renameat2(file_.get_descriptor(), kCopyName, parent_->get_descriptor(),
-                       destination_name_.c_str(), flags);
+    return check_call(::renameat2(file_.get_descriptor(), kCopyName, parent_->get_descriptor(),
+                                  destination_name_.c_str(), flags),
+                      "give the copy its name");
   };
-  int result = rename_copy(RENAME_NOREPLACE);
-  if (result != 0 && errno == EEXIST && replaces) {
-    result = rename_copy(RENAME_EXCHANGE);
+  Result<> result = rename_copy(RENAME_NOREPLACE);
+  if (result || result.error().code != EEXIST || !replaces) {
+    return result;
   }
-  return check_call(result, "give the copy its name");
+  return run_with_write_permission(TRY(parent_->open_child(destination_name_)),
+                                   [&] { return rename_copy(RENAME_EXCHANGE); });
 }
 
 Result<> StagingDirectory::remove() {

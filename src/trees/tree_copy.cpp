@@ -209,6 +209,11 @@ Result<> copy_tree(const EntryLocation& source, const EntryLocation& destination
   if (existing && !options.replaces && !is_published) {
     return make_error(EEXIST, "'{}' exists; pass --replace to replace it", destination.get_path());
   }
+  if (existing && existing->is_directory() &&
+      !TRY(PinnedFile::open_entry(source.directory.get_descriptor(), source.name)).is_directory()) {
+    return make_error(EISDIR, "'{}' is not a directory, so it cannot replace the directory '{}'",
+                      source.get_path(), destination.get_path());
+  }
   ::umask(0);
   StagingDirectory staging =
       TRY(StagingDirectory::open(destination.directory, destination.directory_path,
