@@ -7,6 +7,7 @@
 #include <list>
 
 #include "fuse/protocol/kernel_release.h"
+#include "fuse/protocol/reply_writers.h"
 #include "mount/cluster_fixture.h"
 #include "mount/locking_process.h"
 #include "mount/other_user.h"
@@ -281,7 +282,6 @@ TEST_F(LiveUpgradeTest, UpgradesEveryNodeUnderLoad) {
   }
 }
 
-// Other threads than the event loop read the requests and send the replies of a stream.
 TEST_F(LiveUpgradeTest, LosesNoRequestOfAStream) {
   ASSERT_TRUE(start_cluster(1));
   std::atomic<size_t> round_count = 0;
@@ -301,6 +301,39 @@ TEST_F(LiveUpgradeTest, LosesNoRequestOfAStream) {
     ASSERT_TRUE(wait_until([&] { return round_count > target_count; }, kRecoveryTimeout));
     ASSERT_TRUE(upgrade_node(0));
   }
+}
+
+TEST_F(LiveUpgradeTest, BusyReplyWritersLoseNoReadInUpgradesAndCrashes) {
+  if (ReplyWriters::choose_thread_count() == 0) {
+    GTEST_SKIP() << "this machine has too few CPUs for reply writers";
+  }
+  ASSERT_TRUE(start_cluster(1));
+  std::list<std::jthread> readers;
+  while (readers.size() < 12) {
+    const Path path = get_path(0, std::to_string(readers.size()));
+    const std::string data(256 * kKiB, static_cast<char>('a' + readers.size()));
+    write_file(path, data);
+    readers.emplace_back([path, data](const std::stop_token& stop_token) {
+      const FileDescriptor file = open_file(path, O_RDONLY);
+      while (!stop_token.stop_requested()) {
+        ASSERT_TRUE(is_same_data(read_at(file, 0, data.size()), data));
+      }
+    });
+  }
+  const auto has_busy_writers = [&] {
+    const CommandResult result = run_on_mount(0, "status --json");
+    return result.exit_status == 0 &&
+           nlohmann::json::parse(result.output).at("counters").at("offloaded_replies") > 100;
+  };
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(wait_until(has_busy_writers, kRecoveryTimeout));
+    ASSERT_TRUE(upgrade_node(0));
+  }
+  ASSERT_TRUE(wait_until(has_busy_writers, kRecoveryTimeout));
+  const pid_t daemon_id = get_daemon_id(0);
+  ASSERT_SYSCALL(::kill(daemon_id, SIGKILL));
+  ASSERT_TRUE(wait_until([&] { return ::kill(daemon_id, 0) != 0; }, kRecoveryTimeout));
+  EXPECT_TRUE(wait_until(has_busy_writers, kRecoveryTimeout));
 }
 
 TEST_F(LiveUpgradeTest, ReplacesSupervisorWhichKeepsItsDuties) {

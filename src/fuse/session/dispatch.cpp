@@ -24,10 +24,12 @@ Task<Result<>> KernelSession::receive_requests() {
     const RequestIterator request = CO_TRY(requests_.read_request(channel_));
     if (request == requests_.end()) {
       throttle_.record_idle();
+      offload_policy_.record_empty_queue();
       slice_end.reset();
       co_await channel_watch_->readable.wait();
       continue;
     }
+    offload_policy_.record_request();
     const TimePoint now = loop_.get_time();
     request->arrival_time = memory_limiter_.estimate_arrival_time(*request, now);
     CO_TRY(dispatch_request(request));

@@ -350,13 +350,27 @@ void KernelSession::send_result(PendingRequest& request, Result<Reply>& result, 
   page_invalidator_.end_request(request);
   mapped_reads_.record_reply(request);
   recorder_.record_reply(request, entry_inode);
-  metadata_cache_.send_reply(request, *result, inode,
-                             is_current ? backend_->get_lease_expiry() : TimePoint());
+  if (!try_offload_reply(request, *result)) {
+    metadata_cache_.send_reply(request, *result, inode,
+                               is_current ? backend_->get_lease_expiry() : TimePoint());
+  }
   open_files_.record_reply(request, &*result, inode);
   if (entry_inode != 0) {
     shared_state_.inodes_with_pages.extend(entry_inode);
     name_invalidator_.enforce_inode_limit();
   }
+}
+
+// The data of a direct READ goes only to the buffer of its caller. If that can be a mapping of the
+// volume, its write-back must not overtake the reply.
+bool KernelSession::try_offload_reply(const Request& request, const Reply& reply) {
+  if (request.header.opcode != FUSE_READ || request.is_page_read() || request.has_call_lock() ||
+      writable_pages_.may_have_mapped_files() || mapped_reads_.may_lose_data(request)) {
+    return false;
+  }
+  return (offload_policy_.record_reply(get_total_size(reply.data), loop_.get_time()) ||
+          options_.forces_reply_writers) &&
+         reply_writers_.try_submit(request.header.unique, reply.data);
 }
 
 void KernelSession::send_listing(const Request& request, Reply& reply) {

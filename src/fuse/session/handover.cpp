@@ -47,13 +47,14 @@ Task<Result<>> KernelSession::suspend() {
   while (mode_ == Mode::kDraining &&
          (scheduler_.has_running_requests() || is_finishing_retries() || split_calls_.has_calls() ||
           !writable_pages_.is_idle() || size_updater_.has_lookup_counts() ||
-          !page_watcher_.is_idle())) {
+          !page_watcher_.is_idle() || !reply_writers_.is_idle())) {
     co_await finish_retries();
     co_await scheduler_.join();
     co_await split_calls_.wait_for_calls();
     co_await size_updater_.release_lookup_counts();
     co_await writable_pages_.flush_all();
     co_await page_watcher_.finish_tasks();
+    co_await wait_for_reply_writers();
   }
   if (mode_ != Mode::kDraining) {
     co_return make_error(EBUSY, "the node is not serving");
@@ -67,6 +68,13 @@ Task<Result<>> KernelSession::suspend() {
   file_locks_.suspend();
   lost_locks_.apply_process_events();
   co_return {};
+}
+
+Task<> KernelSession::wait_for_reply_writers() {
+  constexpr Duration kPollInterval = 100us;
+  while (!reply_writers_.is_idle()) {
+    co_await sleep_for(loop_, kPollInterval);
+  }
 }
 
 void KernelSession::resume() {

@@ -15,6 +15,7 @@
 #include "fuse/names/permission_synchronizer.h"
 #include "fuse/operations/operations.h"
 #include "fuse/protocol/init_responder.h"
+#include "fuse/protocol/offload_policy.h"
 #include "fuse/session/request_memory_limiter.h"
 #include "fuse/session/session.h"
 #include "fuse/state/count_reconciler.h"
@@ -154,6 +155,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
                          bool needs_completion);
   Task<> repeat_execution(PendingRequest& request, WritablePages::Access access);
   void send_result(PendingRequest& request, Result<Reply>& result, bool is_current);
+  bool try_offload_reply(const Request& request, const Reply& reply);
   void send_listing(const Request& request, Reply& reply);
   void send_error(const Request& request, int error_code);
   void undo_lookup(Request& request);
@@ -186,6 +188,7 @@ class KernelSession final : public FuseSession, private RequestExecutor {
 
   // handover.cpp
   Task<> wait_until_resumed();
+  Task<> wait_for_reply_writers();
 
   // recovery.cpp
   void recover_inode(KernelInodeId inode);
@@ -206,6 +209,8 @@ class KernelSession final : public FuseSession, private RequestExecutor {
   MountBackend* backend_ = nullptr;
 
   InitResponder init_responder_;
+  OffloadPolicy offload_policy_;
+  ReplyWriters reply_writers_{channel_, options_.reply_writer_count};
   InodeTable table_;
   // The elements of `requests_` refer to it.
   RequestThrottle throttle_{loop_, requests_, [this] { return !memory_limiter_.is_half_full(); }};

@@ -128,6 +128,7 @@ Task<> KernelSession::stop() {
   writable_pages_.set_frozen(false);
   scheduler_.stop();
   co_await scheduler_.join();
+  co_await wait_for_reply_writers();
   co_await permissions_.wait_for_read();
   co_await open_files_.get_program_guard().wait_for_completion();
   co_await writable_pages_.flush_all();

@@ -10,6 +10,7 @@
 #include "fuse/host/request_statistics.h"
 #include "fuse/locks/lock_markers.h"
 #include "fuse/protocol/handshake.h"
+#include "fuse/protocol/reply_writers.h"
 #include "fuse/state/inode_table.h"
 #include "fuse/state/shared_state.h"
 #include "node/frontend/request_scheduler.h"
@@ -30,6 +31,9 @@ struct SessionOptions {
   uint64_t max_writable_page_size = 256 * kMiB;
   // For tests: uses WriteBackBarrier also on a kernel that needs none.
   bool forces_write_back_barrier = false;
+  size_t reply_writer_count = ReplyWriters::choose_thread_count();
+  // For tests: offers each eligible reply to the ReplyWriters, whatever the load.
+  bool forces_reply_writers = false;
   // Keeps the blocked workers of a crashed daemon from holding its sockets and its disk. The
   // process must have no descriptor on the mount, whose copy a new worker would close.
   bool isolates_workers = false;

@@ -28,6 +28,7 @@ nlohmann::json encode_work_counters() {
   output["coroutine_frames"] = counters.coroutine_frames;
   output["loop_iterations"] = counters.loop_iterations;
   output["fuse_requests"] = counters.fuse_requests;
+  output["offloaded_replies"] = counters.offloaded_replies;
   output["peer_messages"] = counters.peer_messages;
   for (size_t type = 0; type < counters.lock_messages.size(); ++type) {
     if (const uint64_t count = counters.lock_messages.at(type); count > 0) {
