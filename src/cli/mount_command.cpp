@@ -85,12 +85,13 @@ void add_mount_command(CLI::App& app, CommandAction& action) {
   command->add_option("DISK", arguments->disk_location, kDiskArgumentDescription)->required();
   command->add_option("MOUNTPOINT", arguments->mountpoint, "An existing directory")->required();
   command
-      ->add_option("-o,--options", arguments->option_lists,
-                   "Comma-separated: listen=HOST:PORT, cache_size=SIZE, durability=write|close, "
-                   "hard, snapshot, "
-                   "adopt_device, end_quarantine, max_protocol=MAJOR.MINOR, master=prefer|never, "
-                   "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
-                   "noexec, sync, relatime")
+      ->add_option(
+          "-o,--options", arguments->option_lists,
+          "Comma-separated: listen=HOST:PORT, cache_size=SIZE|auto, durability=write|close, "
+          "hard, snapshot, "
+          "adopt_device, end_quarantine, max_protocol=MAJOR.MINOR, master=prefer|never, "
+          "mirror=mastered|recent|all, name=LABEL, allow_other, export, ro, suid, dev, "
+          "noexec, sync, relatime")
       ->allow_extra_args(false);
   command->add_flag("--sloppy", arguments->is_sloppy, "Ignore unknown options, as `mount -s` does");
   CLI::Option* foreground = command->add_flag(

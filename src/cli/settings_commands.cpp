@@ -64,7 +64,7 @@ void add_settings_commands(CLI::App& app, CommandAction& action) {
   tune->add_option("MOUNTPOINT", arguments->mountpoint, "Any path within a rollfs mount")
       ->required();
   tune->add_option("-o,--options", arguments->option_lists,
-                   "Comma-separated: cache_size=SIZE, hard, soft, durability=write|close")
+                   "Comma-separated: cache_size=SIZE|auto, hard, soft, durability=write|close")
       ->allow_extra_args(false)
       ->required();
   tune->footer(

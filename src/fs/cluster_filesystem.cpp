@@ -52,7 +52,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
                 std::move(dependencies.enable_unwritten_extents),
                 std::move(dependencies.enable_quota_limits),
                 options.hint_inversion_percent},
-        cache_(log_, CacheBudget::get_max_data_size(options.cache_size)),
+        cache_(log_, CacheBudget::get_max_data_size(options.cache_size), options.spare_cache_size),
         open_files_(volume_, dependencies.transport, inodes_, references_),
         buckets_(volume_, space_.get_blocks(), options.cache_size / 8),
         times_(volume_, dependencies.transport, inodes_, references_, directories_, table_,
@@ -180,6 +180,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
 
   void set_options(const FilesystemOptions& options) override {
     volume_.durability = options.durability;
+    cache_.set_spare_capacity(options.spare_cache_size);
     budget_.set_cache_size(options.cache_size);
   }
 
@@ -305,6 +306,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
   [[nodiscard]] FilesystemStatistics get_statistics() const override {
     return {.orphan_count = orphans_.get_orphan_count(),
             .cached_data_size = cache_.get_size(),
+            .spare_data_size = cache_.get_spare_size(),
             .cached_metadata_size = budget_.get_metadata_size(),
             .cached_inode_count = inodes_.get_count(),
             .commit_count = log_.get_durable_sequence()};

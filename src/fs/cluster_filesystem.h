@@ -23,6 +23,8 @@ class Trimmer;
 
 struct FilesystemOptions {
   uint64_t cache_size = 256 * kMiB;
+  // For evicted file data, in memory that the kernel can take back.
+  uint64_t spare_cache_size = 0;
   DurabilityMode durability = DurabilityMode::kWrite;
   // If false, neither `durability` nor kDurabilityXattr has an effect. Fixed at the start.
   bool allows_deferral = true;
@@ -33,6 +35,7 @@ struct FilesystemOptions {
 struct FilesystemStatistics {
   uint64_t orphan_count = 0;
   uint64_t cached_data_size = 0;
+  uint64_t spare_data_size = 0;
   uint64_t cached_metadata_size = 0;
   uint64_t cached_inode_count = 0;
   uint64_t commit_count = 0;
@@ -83,7 +86,7 @@ class ClusterFilesystem : public Filesystem {
   // True once stop() has made the changes of all calls durable. It may still wait for orphans.
   [[nodiscard]] virtual bool has_flushed_for_stop() const = 0;
 
-  // Applies `cache_size` and `durability`.
+  // Applies the cache sizes and `durability`.
   virtual void set_options(const FilesystemOptions& options) = 0;
 
   // While true, no close seals its file. An open of such a file for writing waits for the seal.

@@ -54,6 +54,7 @@ constexpr auto kMetrics = std::to_array<MetricDefinition>({
     {"mastered_locks", "lock_resource_count", "Lock resources that the node masters"},
     {"cached_inodes", "cached_inode_count", "Inodes in the cache"},
     {"cached_data_bytes", "cached_data_size", "File data in the cache"},
+    {"spare_data_bytes", "spare_data_size", "File data in memory that the kernel can take back"},
     {"cached_metadata_bytes", "cached_metadata_size", "Inodes, directories and locks in the cache"},
     {"orphans", "orphan_count", "Unlinked files that the node is responsible for freeing"},
     {"oldest_orphan_seconds", "oldest_orphan_ms", "Age of the oldest of those files"},

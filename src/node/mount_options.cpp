@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/discardable_memory.h"
 #include "base/parse.h"
 #include "rpc/protocol_version.h"
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr int kErrorUnknownOption = ENOPROTOOPT;  // parse_mount_options() reports EINVAL.
 
+constexpr std::string_view kAutomaticCacheSize = "auto";
 constexpr uint64_t kMinCacheSize = kMiB;
 constexpr Duration kMaxNetworkDelay = 1s;
 constexpr size_t kMaxLabelLength = 255;
@@ -98,7 +100,11 @@ Result<> apply_assignment(MountOptions& options, std::string_view name, std::str
     if (options.listen_address->host == "0.0.0.0" || options.listen_address->host == "::") {
       return make_error(EINVAL, "peers connect to this address, so it cannot be a wildcard");
     }
+  } else if (name == "cache_size" && value == kAutomaticCacheSize) {
+    options.filesystem.cache_size = FilesystemOptions().cache_size;
+    options.filesystem.spare_cache_size = DiscardableMemory::choose_capacity();
   } else if (name == "cache_size") {
+    options.filesystem.spare_cache_size = 0;
     options.filesystem.cache_size = TRY(parse_size(value));
     if (options.filesystem.cache_size < kMinCacheSize) {
       return make_error(EINVAL, "the minimum is {}", format_size(kMinCacheSize));
@@ -148,6 +154,11 @@ std::vector<std::string> split_options(std::string_view text) {
   return items;
 }
 
+std::string format_cache_size(const MountOptions& options) {
+  return options.filesystem.spare_cache_size > 0 ? std::string(kAutomaticCacheSize)
+                                                 : std::to_string(options.filesystem.cache_size);
+}
+
 bool is_changeable_option(std::string_view item) {
   return item.starts_with("cache_size=") || item.starts_with("durability=") || item == "hard" ||
          item == "soft" || item == "writeback" || item == "nowriteback";
@@ -156,7 +167,7 @@ bool is_changeable_option(std::string_view item) {
 }  // namespace
 
 Result<MountOptions> parse_mount_options(std::string_view text) {
-  MountOptions options;
+  MountOptions options{.filesystem = {.spare_cache_size = DiscardableMemory::choose_capacity()}};
   for (const std::string_view item : split_options(text)) {
     if (Result<> result = apply_option(options, item); !result) {
       if (result.error().code == kErrorUnknownOption) {
@@ -187,16 +198,19 @@ std::string remove_unknown_options(std::string_view text) {
 Result<std::string> change_mount_options(std::string_view text, std::string_view changes) {
   for (const std::string& item : split_options(changes)) {
     if (!is_changeable_option(item)) {
-      return make_error(EINVAL,
-                        "cannot apply '{}' to a live mount; expected cache_size=SIZE, hard, soft "
-                        "or durability=write|close",
-                        item);
+      return make_error(
+          EINVAL,
+          "cannot apply '{}' to a live mount; expected cache_size=SIZE|auto, hard, soft "
+          "or durability=write|close",
+          item);
     }
   }
   const MountOptions options = TRY(parse_mount_options(fmt::format("{},{}", text, changes)));
   std::vector<std::string> items = split_options(text);
   std::erase_if(items, is_changeable_option);
-  items.push_back(fmt::format("cache_size={}", options.filesystem.cache_size));
+  if (const std::string size = format_cache_size(options); size != kAutomaticCacheSize) {
+    items.push_back("cache_size=" + size);
+  }
   if (options.is_hard) {
     items.emplace_back("hard");
   }
@@ -212,8 +226,11 @@ Result<std::string> change_mount_options(std::string_view text, std::string_view
 Result<std::optional<std::string>> find_option_changes(std::string_view current,
                                                        std::string_view expected) {
   const MountOptions options = TRY(parse_mount_options(expected));
+  // The daemon can be of release 1.3.1, which rejects kAutomaticCacheSize.
+  const std::string size = format_cache_size(options);
+  const bool keeps_size = size == format_cache_size(TRY(parse_mount_options(current)));
   const std::string changes =
-      fmt::format("cache_size={},{},durability={}", options.filesystem.cache_size,
+      fmt::format("{}{},durability={}", keeps_size ? "" : fmt::format("cache_size={},", size),
                   options.is_hard ? "hard" : "soft",
                   options.filesystem.durability == DurabilityMode::kClose ? "close" : "write");
   return TRY(change_mount_options(current, changes)) == TRY(change_mount_options(expected, ""))

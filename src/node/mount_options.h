@@ -20,8 +20,8 @@ struct MountOptions {
   // listen=HOST:PORT. The default is the local address of the disk connection, or
   // find_host_address() for a block device, with a port that the kernel assigns.
   std::optional<Address> listen_address;
-  FilesystemOptions filesystem;                          // cache_size=SIZE, durability=write|close
-  std::optional<ProtocolVersion> max_protocol;           // max_protocol=MAJOR.MINOR
+  FilesystemOptions filesystem;                 // cache_size=SIZE|auto, durability=write|close
+  std::optional<ProtocolVersion> max_protocol;  // max_protocol=MAJOR.MINOR
   MasterPreference master = MasterPreference::kDefault;  // master=prefer|never
   MirrorScope mirror = MirrorScope::kRecentLocks;        // mirror=mastered|recent|all
   // name=LABEL. Identifies the node across restarts, so no two nodes should share it.

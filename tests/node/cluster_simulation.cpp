@@ -82,6 +82,7 @@ Configuration choose_configuration(uint64_t seed) {
   cluster.disk.jitter = choose_one_in(4) ? 3ms : 200us;
   if (choose_one_in(3)) {
     cluster.mount.filesystem.cache_size = kMiB;
+    cluster.mount.filesystem.spare_cache_size = seed % 3 * 2 * kMiB;
   }
   if (choose_one_in(3)) {
     cluster.locks.max_cached_lock_count = 32;

@@ -2,6 +2,7 @@
 
 #include <sys/mount.h>
 
+#include "base/discardable_memory.h"
 #include "support/result_matchers.h"
 
 namespace rollfs {
@@ -54,6 +55,21 @@ TEST(MountOptionsTest, NamesInvalidOption) {
     const Result<MountOptions> options = parse_mount_options("rw," + option);
     ASSERT_EQ(get_error_code(options), EINVAL) << option;
     EXPECT_THAT(options.error().message, testing::HasSubstr("'" + option + "'"));
+  }
+}
+
+TEST(MountOptionsTest, OnlyAnExplicitCacheSizeDisablesTheSpareCache) {
+  const uint64_t capacity = DiscardableMemory::choose_capacity();
+  EXPECT_EQ(parse_mount_options("")->filesystem.spare_cache_size, capacity);
+  EXPECT_EQ(parse_mount_options("cache_size=256M")->filesystem.spare_cache_size, 0);
+  EXPECT_EQ(parse_mount_options("cache_size=1G,cache_size=auto")->filesystem.spare_cache_size,
+            capacity);
+  if (capacity > 0) {
+    // Release 1.3.1 must be able to parse these after a downgrade.
+    EXPECT_EQ(change_mount_options("", "hard"), "hard");
+    EXPECT_EQ(change_mount_options("cache_size=1G,hard", "cache_size=auto"), "hard");
+    EXPECT_EQ(find_option_changes("", "hard"), "hard,durability=write");
+    EXPECT_EQ(find_option_changes("cache_size=1G", ""), "cache_size=auto,soft,durability=write");
   }
 }
 

@@ -1,13 +1,23 @@
 #include "fs/inode/data_cache.h"
 
+#include "base/log.h"
+#include "base/probe.h"
+
 namespace rollfs {
 namespace {
 
 // The memory of a Segment, its Charge and the header of its buffer.
 constexpr uint64_t kSegmentOverhead = 256;
 
-Buffer slice_blocks(const Buffer& data, uint64_t first_index, uint64_t count) {
-  return data.slice(first_index * kBlockSize, count * kBlockSize);
+// For each evicted segment. It exceeds the number of spare segments that one usually becomes.
+constexpr int kMaxDiscardChecks = 4;
+
+static_assert(kBlockSize % DiscardableMemory::kUnitSize == 0);
+
+// `Data` is a Buffer or a DiscardableMemory::Copy.
+template <typename Data>
+Data slice_blocks(const Data& data, uint64_t first_index, uint64_t count) {
+  return data.empty() ? Data() : data.slice(first_index * kBlockSize, count * kBlockSize);
 }
 
 }  // namespace
@@ -16,9 +26,66 @@ void DataCache::evict_excess() {
   for (auto next = lru_.begin(); is_over_capacity() && next != lru_.end();) {
     const Segment& segment = *next++;
     if (segment.sequence <= log_.get_durable_sequence()) {
-      const uint64_t first_block = segment.first_block;
-      segment.file->segments_.erase(first_block);
+      evict_segment(segment);
     }
+  }
+}
+
+void DataCache::evict_segment(const Segment& segment) {
+  FileCache& file = *segment.file;
+  const uint64_t first_block = segment.first_block;
+  const Buffer data = segment.data;
+  file.segments_.erase(first_block);
+  if (!spare_memory_ && spare_capacity_ > 0) {
+    if (Result<std::unique_ptr<DiscardableMemory>> memory =
+            DiscardableMemory::create(spare_capacity_)) {
+      spare_memory_ = std::move(*memory);
+    } else {
+      log_warning("the data cache cannot grow: {}", memory.error().to_string());
+      spare_capacity_ = 0;
+    }
+  }
+  if (spare_memory_) {
+    add_spare_data(file, first_block, data.get_span());
+  }
+}
+
+void DataCache::add_spare_data(FileCache& file, uint64_t first_block, ByteSpan data) {
+  // The kernel discards roughly the oldest chunks first.
+  for (int count = 0; count < kMaxDiscardChecks && !spare_segments_.empty() &&
+                      !spare_segments_.front().spare_data.slice(0, kBlockSize).is_intact();
+       ++count) {
+    erase_oldest_spare_segment();
+  }
+  while (!data.empty()) {
+    DiscardableMemory::Copy copy = spare_memory_->store_prefix(data);
+    if (const size_t size = copy.size(); size > 0) {
+      spare_segments_.push_back(file.add_segment({.file = &file,
+                                                  .first_block = first_block,
+                                                  .charge = {*this, 0},
+                                                  .spare_data = std::move(copy)}));
+      first_block += size / kBlockSize;
+      data = data.subspan(size);
+    } else if (!spare_segments_.empty()) {
+      erase_oldest_spare_segment();
+    } else {
+      return;
+    }
+  }
+}
+
+void DataCache::erase_oldest_spare_segment() {
+  const Segment& segment = spare_segments_.front();
+  const uint64_t first_block = segment.first_block;
+  segment.file->segments_.erase(first_block);
+}
+
+void DataCache::set_spare_capacity(uint64_t capacity) {
+  if (std::exchange(spare_capacity_, capacity) != capacity) {
+    while (!spare_segments_.empty()) {
+      erase_oldest_spare_segment();
+    }
+    spare_memory_.reset();
   }
 }
 
@@ -35,18 +102,26 @@ FileCache::Segments::iterator FileCache::find_overlap(uint64_t begin) {
 }
 
 FileCache::Run FileCache::find_first(uint64_t begin, uint64_t end) {
-  const auto found = find_overlap(begin);
-  if (found == segments_.end() || found->first >= end) {
-    return {.first_block = end};
+  for (auto found = find_overlap(begin); found != segments_.end() && found->first < end;
+       found = segments_.erase(found)) {
+    Segment& segment = found->second;
+    const uint64_t first_block = std::max(begin, segment.first_block);
+    const uint64_t first_index = first_block - segment.first_block;
+    const uint64_t count = std::min(end, segment.get_end()) - first_block;
+    if (!segment.is_spare()) {
+      if (!segment.is_dirty) {
+        segment.unlink();
+        cache_.lru_.push_back(segment);
+      }
+      return {first_block, slice_blocks(segment.data, first_index, count)};
+    }
+    if (Buffer data = slice_blocks(segment.spare_data, first_index, count).load(); !data.empty()) {
+      count_probe("fs.spare_cache_hit");
+      return {first_block, std::move(data)};
+    }
+    count_probe("fs.spare_cache_discarded");
   }
-  Segment& segment = found->second;
-  if (!segment.is_dirty) {
-    segment.unlink();
-    cache_.lru_.push_back(segment);
-  }
-  const uint64_t first_block = std::max(begin, segment.first_block);
-  return {first_block, slice_blocks(segment.data, first_block - segment.first_block,
-                                    std::min(end, segment.get_end()) - first_block)};
+  return {.first_block = end};
 }
 
 FileCache::Run FileCache::find_first_dirty(uint64_t begin) {
@@ -80,19 +155,21 @@ void FileCache::insert(uint64_t first_block, Buffer data, bool is_dirty, uint64_
   cache_.evict_excess();
 }
 
-void FileCache::add_segment(Segment segment) {
+FileCache::Segment& FileCache::add_segment(Segment segment) {
   Segment& stored = segments_.emplace(segment.first_block, std::move(segment)).first->second;
   if (stored.is_dirty) {
     dirty_block_count_ += stored.data.size() / kBlockSize;
     cache_.dirty_block_count_ += stored.data.size() / kBlockSize;
-  } else {
+  } else if (!stored.is_spare()) {
     cache_.lru_.push_back(stored);
   }
+  return stored;
 }
 
 void FileCache::erase(uint64_t begin, uint64_t end) {
   for (auto position = find_overlap(begin); position != segments_.end() && position->first < end;) {
     Segment erased = std::move(position->second);
+    erased.swap_nodes(position->second);  // Keeps the position in its list.
     position = segments_.erase(position);
     if (erased.is_dirty) {
       dirty_block_count_ -= erased.data.size() / kBlockSize;
@@ -102,14 +179,19 @@ void FileCache::erase(uint64_t begin, uint64_t end) {
       if (!erased.shared_charge) {
         erased.shared_charge = std::make_shared<DataCache::Charge>(std::move(erased.charge));
       }
-      add_segment({.file = this,
-                   .first_block = part_begin,
-                   .data = slice_blocks(erased.data, part_begin - erased.first_block,
-                                        part_end - part_begin),
-                   .charge = {cache_, 0},
-                   .shared_charge = erased.shared_charge,
-                   .is_dirty = erased.is_dirty,
-                   .sequence = erased.sequence});
+      const uint64_t first_index = part_begin - erased.first_block;
+      Segment& part = add_segment(
+          {.file = this,
+           .first_block = part_begin,
+           .data = slice_blocks(erased.data, first_index, part_end - part_begin),
+           .charge = {cache_, 0},
+           .shared_charge = erased.shared_charge,
+           .is_dirty = erased.is_dirty,
+           .sequence = erased.sequence,
+           .spare_data = slice_blocks(erased.spare_data, first_index, part_end - part_begin)});
+      if (part.is_spare()) {
+        cache_.spare_segments_.insert(cache_.spare_segments_.iterator_to(erased), part);
+      }
     };
     if (erased.first_block < begin) {
       keep_part(erased.first_block, begin);

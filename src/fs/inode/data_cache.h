@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/discardable_memory.h"
 #include "wal/write_ahead_log.h"
 
 namespace rollfs {
@@ -11,10 +12,14 @@ namespace rollfs {
 class FileCache;
 
 // Accounts for the caches of all files, and evicts their clean data in LRU order.
+// Evicted data moves to the spare cache, if there is one, which the capacity does not count.
 class DataCache {
  public:
-  DataCache(const WriteAheadLog& log, uint64_t max_capacity)
-      : log_(log), max_capacity_(max_capacity), capacity_(max_capacity) {}
+  DataCache(const WriteAheadLog& log, uint64_t max_capacity, uint64_t spare_capacity)
+      : log_(log),
+        max_capacity_(max_capacity),
+        capacity_(max_capacity),
+        spare_capacity_(spare_capacity) {}
 
   // Data stays cached until its transaction is durable, so only a commit may end this state.
   [[nodiscard]] bool is_over_capacity() const { return size_ > capacity_; }
@@ -23,7 +28,12 @@ class DataCache {
   void set_capacity(uint64_t capacity);
   // Takes effect at the next set_capacity().
   void set_max_capacity(uint64_t max_capacity) { max_capacity_ = max_capacity; }
+  // Empties the spare cache if `capacity` differs from the current one. 0 disables it.
+  void set_spare_capacity(uint64_t capacity);
 
+  [[nodiscard]] uint64_t get_spare_size() const {
+    return spare_memory_ ? spare_memory_->get_size() : 0;
+  }
   [[nodiscard]] uint64_t get_max_capacity() const { return max_capacity_; }
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] uint64_t get_size() const { return size_; }
@@ -44,7 +54,8 @@ class DataCache {
     uint64_t size_;
   };
 
-  // Consecutive blocks of one file. In the LRU list unless dirty.
+  // Consecutive blocks of one file. In `spare_segments_` if it has `spare_data`, and otherwise in
+  // `lru_` unless it is dirty.
   struct Segment : ListHook {
     FileCache* file = nullptr;
     uint64_t first_block = 0;
@@ -53,9 +64,17 @@ class DataCache {
     std::shared_ptr<Charge> shared_charge;  // Takes over `charge` when the segment is split.
     bool is_dirty = false;
     uint64_t sequence = 0;  // The data is readable from the disk once this transaction is durable.
+    DiscardableMemory::Copy spare_data;  // Replaces `data`.
 
-    [[nodiscard]] uint64_t get_end() const { return first_block + data.size() / kBlockSize; }
+    [[nodiscard]] bool is_spare() const { return !spare_data.empty(); }
+    [[nodiscard]] uint64_t get_end() const {
+      return first_block + ((data.size() + spare_data.size()) / kBlockSize);
+    }
   };
+
+  void evict_segment(const Segment& segment);
+  void add_spare_data(FileCache& file, uint64_t first_block, ByteSpan data);
+  void erase_oldest_spare_segment();
 
   const WriteAheadLog& log_;
   uint64_t max_capacity_;
@@ -63,6 +82,9 @@ class DataCache {
   uint64_t size_ = 0;
   uint64_t dirty_block_count_ = 0;
   IntrusiveList<Segment> lru_;
+  uint64_t spare_capacity_;
+  std::unique_ptr<DiscardableMemory> spare_memory_;  // Created at the first eviction.
+  IntrusiveList<Segment> spare_segments_;            // In the order of their chunks.
 };
 
 // The cached blocks of one file. A dirty block exists nowhere else. Ranges are [begin, end), and
@@ -100,7 +122,7 @@ class FileCache {
 
   Segments::iterator find_overlap(uint64_t begin);
   void insert(uint64_t first_block, Buffer data, bool is_dirty, uint64_t sequence);
-  void add_segment(Segment segment);
+  Segment& add_segment(Segment segment);
 
   DataCache& cache_;
   Segments segments_;

@@ -32,7 +32,7 @@ Result<nlohmann::json> call_original_daemon(const std::filesystem::path& mountpo
 //   members [{node_id, incarnation, name, address, software_version,
 //   supported_protocol_versions}],
 //   recoveries [{node_id, incarnation, replayer_node_id}], orphan_count, lock_resource_count,
-//   cached_lock_count, lock_messages_sent, cached_data_size, cached_metadata_size,
+//   cached_lock_count, lock_messages_sent, cached_data_size, spare_data_size, cached_metadata_size,
 //   cached_inode_count, commit_count.
 Result<nlohmann::json> request_status(const std::filesystem::path& mountpoint,
                                       Duration timeout = kDefaultControlTimeout);

@@ -122,6 +122,7 @@ Json encode_status(const NodeStatus& status) {
                  {"cached_lock_count", status.locks.cached_lock_count},
                  {"lock_messages_sent", status.locks.messages_sent},
                  {"cached_data_size", status.filesystem.cached_data_size},
+                 {"spare_data_size", status.filesystem.spare_data_size},
                  {"cached_metadata_size", status.filesystem.cached_metadata_size},
                  {"cached_inode_count", status.filesystem.cached_inode_count},
                  {"commit_count", status.filesystem.commit_count}};
