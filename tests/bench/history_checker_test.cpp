@@ -234,6 +234,33 @@ TEST_F(HistoryCheckerTest, TimeStaysUntilTheNextChange) {
   EXPECT_EQ(get_violations(), Names{});
 }
 
+TEST_F(HistoryCheckerTest, LinkCountIncludesExactlyTheSubdirectoriesThatCanExist) {
+  workload_ = HistoryWorkload::kTime;
+  add_event(kWrite, kA, 100, 110, kAddedSubdirectory);
+  add_event(kWrite, kB, 200, 210, kRemovedSubdirectory);
+  add_event(kUnconfirmedWrite, kC, 300, 310, kAddedSubdirectory);
+  const auto list_valid_counts = [&](int time) {
+    std::vector<uint64_t> counts;
+    for (uint64_t count = 2; count < 6; ++count) {
+      add_event(kTimeStatus, make_file_time(time), time, time + 1, count);
+      if (const Names names = get_violations(); names.empty()) {
+        counts.push_back(count);
+      } else {
+        EXPECT_EQ(names, Names{"wrong_link_count"});
+      }
+      events_.pop_back();
+    }
+    return counts;
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(list_valid_counts(50), ElementsAre(2));
+  EXPECT_THAT(list_valid_counts(105), ElementsAre(2, 3));
+  EXPECT_THAT(list_valid_counts(111), ElementsAre(3));
+  EXPECT_THAT(list_valid_counts(205), ElementsAre(2, 3));
+  EXPECT_THAT(list_valid_counts(211), ElementsAre(2));
+  EXPECT_THAT(list_valid_counts(400), ElementsAre(2, 3));
+}
+
 TEST_F(HistoryCheckerTest, OpenFollowsTheLastChangeOfPermissions) {
   workload_ = HistoryWorkload::kPermission;
   add_event(kWrite, 1, 1, 2);

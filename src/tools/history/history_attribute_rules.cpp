@@ -1,4 +1,5 @@
-// The checks of times and permissions. An observation does not identify the change that it saw.
+// The checks of times, link counts and permissions. An observation does not identify the change
+// that it saw.
 #include <algorithm>
 #include <map>
 #include <ranges>
@@ -61,6 +62,35 @@ class ChangeIndex {
   std::vector<Completed> completed_;
 };
 
+// Counts the changes with one `argument` that can and must have taken effect before an observation.
+class ChangeCounter {
+ public:
+  ChangeCounter(std::span<const HistoryEvent> events, uint64_t argument, Duration clock_skew) {
+    for (const HistoryEvent& event : events) {
+      if (is_change(event) && event.argument == argument) {
+        start_times_.push_back(event.start_time - clock_skew);
+        if (is_success(event, HistoryAction::kWrite)) {
+          end_times_.push_back(event.end_time + clock_skew);
+        }
+      }
+    }
+    std::ranges::sort(start_times_);
+    std::ranges::sort(end_times_);
+  }
+
+  [[nodiscard]] int64_t count_possible(const HistoryEvent& observation) const {
+    return std::ranges::upper_bound(start_times_, observation.end_time) - start_times_.begin();
+  }
+
+  [[nodiscard]] int64_t count_certain(const HistoryEvent& observation) const {
+    return std::ranges::lower_bound(end_times_, observation.start_time) - end_times_.begin();
+  }
+
+ private:
+  std::vector<WallTime> start_times_;
+  std::vector<WallTime> end_times_;
+};
+
 }  // namespace
 
 void check_modification_time(const HistoryEvent& status, const HistoryEvent& change,
@@ -93,6 +123,29 @@ void check_times(std::span<const HistoryEvent> events, const ObjectCheckContext&
                        "two modification times differ without a change between them",
                        {status, first});
       }
+    }
+  }
+}
+
+void check_link_counts(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                       HistoryViolations& violations) {
+  constexpr int64_t kEmptyLinkCount = 2;
+  const auto has_directory_count = [](const HistoryEvent& event) {
+    return is_success(event, HistoryAction::kTimeStatus) && event.argument >= kEmptyLinkCount;
+  };
+  // Files have one link, and so have the directories of some filesystems.
+  if (!context.unfinished_nodes.empty() || std::ranges::none_of(events, has_directory_count)) {
+    return;
+  }
+  const ChangeCounter additions(events, kAddedSubdirectory, context.clock_skew);
+  const ChangeCounter removals(events, kRemovedSubdirectory, context.clock_skew);
+  for (const HistoryEvent& status : events) {
+    const int64_t count = static_cast<int64_t>(status.argument) - kEmptyLinkCount;
+    if (is_success(status, HistoryAction::kTimeStatus) &&
+        (count < 0 || count < additions.count_certain(status) - removals.count_possible(status) ||
+         count > additions.count_possible(status) - removals.count_certain(status))) {
+      violations.add(HistoryRule::kWrongLinkCount,
+                     "the link count contradicts the calls of mkdir and rmdir", {status});
     }
   }
 }

@@ -33,10 +33,10 @@ class AttributeClient : public HistoryClient {
   // Runs `function` on the descriptor of `file`. A crash may undo the change until the next fsync.
   template <typename Function>
   Result<> record_change(BenchFile& file, uint64_t object, uint64_t value, std::string_view name,
-                         Function function) {
-    const HistoryEvent change =
-        TRY(measure_call({.action = HistoryAction::kWrite, .object = object, .value = value},
-                         [&] { return file.invoke_call(name, function); }));
+                         Function function, uint64_t argument = 0) {
+    const HistoryEvent change = TRY(measure_call(
+        {.action = HistoryAction::kWrite, .object = object, .value = value, .argument = argument},
+        [&] { return file.invoke_call(name, function); }));
     const Result<> result = record_call({.action = HistoryAction::kSync, .object = object},
                                         [&] { return file.sync(); });
     record_revocable_event(change, /*is_confirmed=*/result.has_value());
@@ -49,7 +49,7 @@ class AttributeClient : public HistoryClient {
 };
 
 // All nodes change files (even objects) and directories (odd objects), and read their modification
-// times by name and by descriptor.
+// times and link counts by name and by descriptor.
 class TimeClient : public AttributeClient {
  public:
   using AttributeClient::AttributeClient;
@@ -63,7 +63,16 @@ class TimeClient : public AttributeClient {
         return TRY(get_file(object, is_directory(object) ? O_RDONLY : kHistoryCreateFlags))->sync();
       }));
     }
-    return {};
+    const uint64_t object = get_busy_directory();
+    return record_call({.action = HistoryAction::kWrite, .object = object}, [&]() -> Result<> {
+      TRY(get_context().mount.create_directory(get_path(object)));
+      return TRY(get_object_file(object))->sync();
+    });
+  }
+
+  Result<> read_final_state() override {
+    TRY(AttributeClient::read_final_state());
+    return observe_object(get_busy_directory());
   }
 
   void close_files() override {
@@ -72,6 +81,8 @@ class TimeClient : public AttributeClient {
   }
 
  protected:
+  [[nodiscard]] uint64_t get_busy_directory() const { return get_shared_file_count() | 1U; }
+
   Result<> change_object(uint64_t object) override {
     BenchFile& file = *TRY(get_object_file(object));
     return is_directory(object) ? change_directory(file, object) : change_file(file, object);
@@ -89,7 +100,10 @@ class TimeClient : public AttributeClient {
                              : ::fstat(descriptor, &attributes);
           });
         },
-        [&](HistoryEvent& event, const auto&) { event.value = get_modification_ns(attributes); }));
+        [&](HistoryEvent& event, const auto&) {
+          event.value = get_modification_ns(attributes);
+          event.argument = attributes.st_nlink;
+        }));
     return {};
   }
 
@@ -130,7 +144,7 @@ class TimeClient : public AttributeClient {
       entry.name = std::to_string(value);
     }
     const char* const name = entry.name.c_str();
-    return record_change(directory, object, value, "change", [&](int descriptor) {
+    const auto change_entry = [&](int descriptor) {
       switch (step) {
         case Step::kCreate:
           return FileDescriptor(::openat(descriptor, name, O_WRONLY | O_CREAT | O_CLOEXEC, 0644))
@@ -142,10 +156,25 @@ class TimeClient : public AttributeClient {
         default:
           return ::unlinkat(descriptor, name, step == Step::kUnlink ? 0 : AT_REMOVEDIR);
       }
-    });
+    };
+    const uint64_t removal = step == Step::kRemoveDirectory ? kRemovedSubdirectory : 0;
+    return record_change(directory, object, value, "change", change_entry,
+                         step == Step::kCreateDirectory ? kAddedSubdirectory : removal);
   }
 
   std::map<uint64_t, Entry> entries_;
+};
+
+// Spends every step on one further directory, which a filesystem may treat differently for its rate
+// of changes.
+class BusyDirectoryClient : public TimeClient {
+ public:
+  using TimeClient::TimeClient;
+
+  Result<> run_step() override {
+    return get_random().generate_bool(0.5) ? change_object(get_busy_directory())
+                                           : observe_object(get_busy_directory());
+  }
 };
 
 // All nodes grant and revoke the write permission of files, which an unprivileged user then opens.
@@ -234,7 +263,8 @@ class TruncatingClient : public PermissionClient {
 }  // namespace
 
 std::unique_ptr<HistoryClient> make_time_client(const HistoryClientContext& context) {
-  return std::make_unique<TimeClient>(context);
+  return context.is_polling ? std::make_unique<BusyDirectoryClient>(context)
+                            : std::make_unique<TimeClient>(context);
 }
 
 std::unique_ptr<HistoryClient> make_permission_client(const HistoryClientContext& context) {

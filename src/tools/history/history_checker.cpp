@@ -274,6 +274,7 @@ void check_objects(std::vector<HistoryEvent>& events, const ObjectCheckContext& 
         break;
       case HistoryWorkload::kTime:
         check_times({begin, end}, context, violations);
+        check_link_counts({begin, end}, context, violations);
         break;
       case HistoryWorkload::kPermission:
         check_permissions({begin, end}, context, violations);

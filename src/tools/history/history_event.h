@@ -22,6 +22,10 @@ inline constexpr uint64_t kTransferStepArgument = UINT64_MAX;
 // file, modulo kMaximumHistoryNodeCount, is the node that writes it.
 inline constexpr uint64_t kDeferredRegistersPerFile = 24;
 
+// In HistoryWorkload::kTime, the `argument` of a change that adds or removes a subdirectory.
+inline constexpr uint64_t kAddedSubdirectory = 1;
+inline constexpr uint64_t kRemovedSubdirectory = 2;
+
 inline constexpr uint32_t kMaximumHistoryNodeCount = 4096;
 
 enum class HistoryWorkload : uint8_t {
@@ -75,7 +79,7 @@ enum class HistoryAction : uint8_t {
   kLogSize,
   // The append of `value` left its descriptor after `argument` records.
   kAppendPosition,
-  // stat found the modification time `value` in Unix ns.
+  // stat found the modification time `value` in Unix ns, and the link count `argument`.
   kTimeStatus,
   // An open was permitted if `value` is 1, and refused if it is 0. The writes have the same values.
   kAccess,

@@ -22,6 +22,7 @@ enum class HistoryRule : uint8_t {
   kWrongPosition,
   kStaleTime,
   kUnstableTime,
+  kWrongLinkCount,
   kStalePermission,
   kChangedSealedFile,
   kConflictingLocks,
@@ -41,7 +42,7 @@ struct HistoryRuleInfo {
 };
 
 // Indexed by HistoryRule.
-inline constexpr std::array<HistoryRuleInfo, 23> kHistoryRules = {{
+inline constexpr std::array<HistoryRuleInfo, 24> kHistoryRules = {{
     {.name = "lost_synced_write", .promise = "P1"},
     {.name = "stale_read", .promise = "P2"},
     {.name = "resurrected_value", .promise = "P2"},
@@ -54,6 +55,7 @@ inline constexpr std::array<HistoryRuleInfo, 23> kHistoryRules = {{
     {.name = "wrong_position", .promise = "P2"},
     {.name = "stale_time", .promise = "P2"},
     {.name = "unstable_time", .promise = "P2"},
+    {.name = "wrong_link_count", .promise = "P2"},
     {.name = "stale_permission", .promise = "P2"},
     {.name = "changed_sealed_file", .promise = "P2"},
     {.name = "conflicting_locks", .promise = "P2"},
@@ -113,6 +115,9 @@ void check_file_locks(std::span<const HistoryEvent> events, const ObjectCheckCon
 // Checks that the modification time reflects each change that has returned, and then stays.
 void check_times(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                  HistoryViolations& violations);
+// Checks that the link count of a directory counts the subdirectories that can exist.
+void check_link_counts(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
+                       HistoryViolations& violations);
 // Checks that each open is permitted or refused by a mode that can be current.
 void check_permissions(std::span<const HistoryEvent> events, const ObjectCheckContext& context,
                        HistoryViolations& violations);

@@ -14,10 +14,10 @@ inline constexpr std::array kHistoryClientWorkloads = {
     HistoryWorkload::kBarrier,  HistoryWorkload::kMapping,  HistoryWorkload::kGrowth,
     HistoryWorkload::kTime,     HistoryWorkload::kSeal,     HistoryWorkload::kPermission,
     HistoryWorkload::kDeferral};
-// These have a second client on each node, which changes nothing that is checked.
+// These have a second client on each node, which changes nothing that the first one checks.
 inline constexpr std::array kHistoryPollingWorkloads = {
-    HistoryWorkload::kRegister, HistoryWorkload::kName, HistoryWorkload::kSize,
-    HistoryWorkload::kMapping, HistoryWorkload::kPermission};
+    HistoryWorkload::kRegister, HistoryWorkload::kName,       HistoryWorkload::kSize,
+    HistoryWorkload::kMapping,  HistoryWorkload::kPermission, HistoryWorkload::kTime};
 
 // `context.workload` is one of kHistoryClientWorkloads.
 std::unique_ptr<HistoryClient> make_history_client(const HistoryClientContext& context);
