@@ -91,6 +91,21 @@ TEST_F(SpaceTest, WriteFailsOnlyWhenThePoolsOfAllNodesAreEmpty) {
   EXPECT_LE(get_free_space(1).block_count, kUnusableBlockCount);
 }
 
+TEST_F(SpaceTest, BurstOfStatfsCallsSharesReadsAndShowsLocalChanges) {
+  const auto count_disk_reads = [&] { return cluster_->get_disk().get_statistics().read_count; };
+  const uint64_t read_count = count_disk_reads();
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_OK(get_node(0).get_space_usage());
+  }
+  EXPECT_LT(count_disk_reads() - read_count, 10);
+
+  const InodeId file = require_value(get_node(0).create_file("/file"));
+  ASSERT_OK(get_node(0).append_data(file, std::string(kBlockSize, 'x')));
+  const uint64_t free_count = require_value(get_node(0).get_space_usage()).free_blocks;
+  ASSERT_OK(get_node(0).append_data(file, std::string(kBlockSize, 'x')));
+  EXPECT_EQ(require_value(get_node(0).get_space_usage()).free_blocks, free_count - 1);
+}
+
 TEST_F(SpaceTest, FullVolumeAllowsHolesAndRemovalOfXattrs) {
   SimulatedNode& node = get_node(1);
   SimulatedMount& mount = node.get_mount();

@@ -6,7 +6,6 @@
 #include "base/probe.h"
 #include "base/scope_exit.h"
 #include "fs/request_waits.h"
-#include "fs/space/slot_repair.h"
 #include "fs/space/withheld_blocks.h"
 #include "runtime/cancellation.h"
 #include "runtime/combinators.h"
@@ -75,26 +74,6 @@ Result<> check_stalled_entries(const SnapshotRetention& retention, size_t max_co
 }
 
 size_t to_index(UnitKind kind) { return static_cast<size_t>(kind); }
-
-struct UsedUnits {
-  int64_t block_count = 0;
-  int64_t record_count = 0;
-  bool has_unadopted_slot = false;
-};
-
-Task<Result<UsedUnits>> read_used_units(const Volume& volume, const SlotTable& table) {
-  const std::vector<Result<SlotHeader>> headers =
-      CO_TRY(co_await read_slot_headers(volume, 0, volume.view->used_slot_count));
-  UsedUnits used;
-  for (size_t slot = 0; slot < headers.size(); ++slot) {
-    const SlotHeader header = slot == volume.slot ? table.get_header() : CO_TRY(headers[slot]);
-    used.block_count += header.used_block_count + static_cast<int64_t>(header.cached_block_count);
-    used.record_count += header.used_record_count;
-    used.has_unadopted_slot |=
-        header.entry_count > 0 && volume.view->find_member_in_slot(slot) == nullptr;
-  }
-  co_return used;
-}
 
 uint64_t get_total_reserve(const Superblock& superblock) {
   return get_group_reserve(superblock) * superblock.group_count;
@@ -562,7 +541,7 @@ Task<bool> SpaceManager::wait_for_recovered_space(std::optional<TimePoint>& dead
   const TimePoint end_time = now - grace_period_.get_time_since_end();
   deadline = deadline.value_or(end_time + kReclaimDuration);
   if (now < end_time + kAdoptionTimeout) {
-    const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
+    const Result<UsedUnits> used = co_await usage_.read_units();
     if (used && used->has_unadopted_slot) {
       deadline = now + kReclaimDuration;
     }
@@ -695,7 +674,7 @@ Task<Result<uint64_t>> SpaceManager::claim_blocks(uint64_t count, bool may_use_r
 // The result is negative while the reserve is in use. With a damaged slot header the usage is
 // unknown, and only the groups limit growth.
 Task<Result<int64_t>> SpaceManager::read_free_block_count() {
-  const Result<UsedUnits> used = co_await read_used_units(volume_, table_);
+  const Result<UsedUnits> used = co_await usage_.read_units();
   if (!used && used.error().code != kErrorCorrupt) {
     co_return Failure(used.error());
   }
@@ -888,7 +867,7 @@ Task<> SpaceManager::run_publisher() {
 
 Task<Result<SpaceUsage>> SpaceManager::get_usage() {
   const Superblock& superblock = volume_.superblock;
-  const UsedUnits used_units = CO_TRY(co_await read_used_units(volume_, table_));
+  const UsedUnits used_units = CO_TRY(co_await usage_.read_recent_units());
   const auto subtract_clamped = [](uint64_t total, int64_t used) {
     return total - std::min(total, static_cast<uint64_t>(std::max<int64_t>(used, 0)));
   };

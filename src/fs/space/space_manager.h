@@ -6,6 +6,7 @@
 #include "fs/space/group_allocator.h"
 #include "fs/space/record_pool.h"
 #include "fs/space/trimmer.h"
+#include "fs/space/usage_reader.h"
 
 namespace rollfs {
 
@@ -202,6 +203,7 @@ class SpaceManager : private LockHooks {
 
   Volume& volume_;
   SlotTable& table_;
+  UsageReader usage_{volume_, table_};
   GroupAllocator groups_;
   RecordPool records_;
   SnapshotRetention retention_{volume_, table_, records_};
