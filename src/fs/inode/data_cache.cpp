@@ -124,6 +124,11 @@ FileCache::Run FileCache::find_first(uint64_t begin, uint64_t end) {
   return {.first_block = end};
 }
 
+bool FileCache::has_block(uint64_t block) {
+  const auto found = find_overlap(block);
+  return found != segments_.end() && found->first <= block;
+}
+
 FileCache::Run FileCache::find_first_dirty(uint64_t begin) {
   for (auto position = find_overlap(begin); position != segments_.end(); ++position) {
     if (position->second.is_dirty) {

@@ -103,6 +103,8 @@ class FileCache {
 
   // Returns the first cached blocks of the range, and marks them as recently used.
   Run find_first(uint64_t begin, uint64_t end);
+  // Also true for spare data that the kernel has discarded.
+  bool has_block(uint64_t block);
   // Returns the whole first dirty run that ends after `begin`.
   Run find_first_dirty(uint64_t begin);
 

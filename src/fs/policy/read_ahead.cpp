@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxWindowSize = 8 * kMiB;
 constexpr uint64_t kMaxLoadBlockCount = kMiB / kBlockSize;
 constexpr size_t kMaxLoadCount = 32;
+// A node can follow this many interleaved streams. More would make random reads match more often.
+constexpr size_t kStreamsPerGeneration = 128;
 // How many windows ahead of the data the extent nodes are loaded.
 constexpr uint64_t kExtentWindowFactor = 8;
 
@@ -29,17 +31,46 @@ Task<> ReadAhead::prepare_read(const std::shared_ptr<Inode>& inode, uint64_t beg
   const uint64_t first_block = begin / kBlockSize;
   const uint64_t end_block = divide_rounding_up(end, kBlockSize);
   SequentialRead& state = inode->sequential_read;
+  const RecordNumber number = inode->get_id().number;
+  if (begin != state.next_offset) {
+    if (state.requested_end > 0) {
+      save_stream(number, state);
+    }
+    state = take_stream(number, begin).value_or(state);
+  }
   if (apply_hint(volume_, begin != 0 && begin == state.next_offset)) {
     state.first_block = std::min(state.first_block, first_block);
     state.next_offset = end;
     start_loads(inode, end_block);
   } else {
     state = {.first_block = first_block, .next_offset = end};
+    // Random reads of cached data must not fill the table.
+    if (end < inode->get_fields().size && !inode->data.has_block(end_block)) {
+      save_stream(number, state);
+    }
   }
-
-  const RecordNumber number = inode->get_id().number;
   return is_loading(number, first_block, end_block) ? wait_for_loads(number, first_block, end_block)
                                                     : Task<>();
+}
+
+void ReadAhead::save_stream(RecordNumber number, const SequentialRead& stream) {
+  auto& [recent, older] = saved_streams_;
+  if (recent.size() == kStreamsPerGeneration) {
+    older.swap(recent);
+    recent.clear();
+  }
+  recent[{number, stream.next_offset}] = stream;
+}
+
+std::optional<SequentialRead> ReadAhead::take_stream(RecordNumber number, uint64_t offset) {
+  for (Streams& streams : saved_streams_) {
+    if (const auto found = streams.find({number, offset}); found != streams.end()) {
+      const SequentialRead stream = found->second;
+      streams.erase(found);
+      return stream;
+    }
+  }
+  return std::nullopt;
 }
 
 bool ReadAhead::is_loading(RecordNumber number, uint64_t begin, uint64_t end) const {
