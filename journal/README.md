@@ -144,6 +144,8 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [cheap-messages](cheap-messages.md): The cost of a message and of a loop iteration
 - [user-time](user-time.md): Profile-guided optimization and the slab allocator
 - [cpu-binding](cpu-binding.md): Binding the event loop to a CPU, and the cost of wakeups
+- [reply-writers](reply-writers.md): Threads that write the replies to reads, instead of FUSE over io_uring
+- [spare-cache](spare-cache.md): A data cache in memory that the kernel can take back
 - [scratch-forms](scratch-forms.md): Where the time of the main job goes in each scratch form
 - [time-split](time-split.md): Where the time of the main job goes, against the limits
 - [capacity-attribution](capacity-attribution.md): What each part of the main job costs, and nine variants
