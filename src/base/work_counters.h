@@ -13,7 +13,7 @@ struct WorkCounters {
   uint64_t loop_iterations = 0;
   uint64_t fuse_requests = 0;
   uint64_t offloaded_replies = 0;  // Those that ReplyWriters have taken.
-  uint64_t peer_messages = 0;  // On any channel, before batching.
+  uint64_t peer_messages = 0;      // On any channel, before batching.
   // The messages to other nodes that are about one lock, by LockName::type.
   std::array<uint64_t, UINT8_MAX + 1> lock_messages{};
   uint64_t disk_reads = 0;
