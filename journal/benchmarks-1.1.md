@@ -3,8 +3,8 @@
 These figures were taken on release 1.1.1 or on the earlier commit that a section names. The targets are those of 1.1, and
 "current" means `12fc1c2`. [Benchmarks](../docs/benchmarks.md) has the capacity of 1.2.
 
-The main job is the [render farm workload](../docs/bench.md#farm) on 64 nodes. Its headline number is the
-[scratch capacity](../docs/bench.md#scratch-capacity): the highest rate of scratch files that holds for 5
+The main job is the [render farm workload](../docs/development/bench.md#farm) on 64 nodes. Its headline number is the
+[scratch capacity](../docs/development/bench.md#scratch-capacity): the highest rate of scratch files that holds for 5
 minutes with a p99 of at most 25 ms. [It is 11,563 files/s](#scratch-capacity), against 5,313 for the
 baseline and a target of 40,000. At 5,000 files/s, [the p99 is 11.6 ms](#main-job-at-5000-scratch-filess),
 against 22.0 ms for the baseline and a target of 10 ms. These are medians of three runs. **Both targets are missed.**
@@ -65,7 +65,7 @@ for the full 300 s. The latencies are from these final trials:
 The [journal](capacity-profile.md#final-trials-of-5-minutes) has every trial.
 
 In [single searches](capacity-profile.md#result) on machines of the same kind, the capacity
-with `--fsync` was 7,969 files/s (commit `a9169dd`), and that of the [FUSE floor](../docs/bench.md#fuse-floor) 54,000.
+with `--fsync` was 7,969 files/s (commit `a9169dd`), and that of the [FUSE floor](../docs/development/bench.md#fuse-floor) 54,000.
 
 ## Main job at 5,000 scratch files/s
 
@@ -89,7 +89,7 @@ figures are from [the 8-core machine](#the-8-core-machine), as the range of thre
 
 | Measure | Target | Result |
 |---|---|---|
-| Scratch capacity | 40,000/s, and 40% of the [FUSE floor](../docs/bench.md#fuse-floor) | **Missed:** [11,563/s](#scratch-capacity) on 32 cores, which is about a fifth of the floor ([profile](capacity-profile.md)). With 16 nodes on 8 cores it is 3,900/s, against 17,850/s for the floor ([journal](scratch-capacity.md)). [Closed-loop rates](#scratch-files-beside-the-fuse-floor) |
+| Scratch capacity | 40,000/s, and 40% of the [FUSE floor](../docs/development/bench.md#fuse-floor) | **Missed:** [11,563/s](#scratch-capacity) on 32 cores, which is about a fifth of the floor ([profile](capacity-profile.md)). With 16 nodes on 8 cores it is 3,900/s, against 17,850/s for the floor ([journal](scratch-capacity.md)). [Closed-loop rates](#scratch-files-beside-the-fuse-floor) |
 | Scratch p99 at 5,000/s | 10 ms | **Missed:** [11.0-12.5 ms](#main-job-at-5000-scratch-filess) on 32 cores, in trials of 10 s. In earlier runs, the 5% of files that a second node opens set the p99 ([journal](lock-prediction.md)) |
 | Size of the main job's image | Under 50 GB | Met: 28-31 GiB in [eight runs](scratch-capacity.md#early-runs-at-5000-filess) of versions up to 0.1.0 |
 | Longest call of the main job ([P5](../docs/promises.md#p5-bounded-stall)) | 30 s | 0.12 s for release 0.1.0 on an idle machine. **Exceeded** in [two runs](scratch-capacity.md#early-runs-at-5000-filess) of earlier versions, with 33 and 43 s, under overload and with no injected fault |
@@ -159,7 +159,7 @@ Transfers are limited by one thread of the daemon and one of the stand-in, and s
 
 ## Applications
 
-[`scripts/measure-applications.sh`](../docs/bench.md#applications) on two nodes, with a source tree of 7,991
+[`scripts/measure-applications.sh`](../docs/development/bench.md#applications) on two nodes, with a source tree of 7,991
 files and 122 MB. The imports run on the second node. ext4 is on the machine's virtual disk, and
 works in its page cache. Times are in seconds.
 
@@ -176,7 +176,7 @@ In the default mode each `write` waits for the disk, and `tar` writes 10 KiB at 
 ## Forty million files
 
 The large volume has one directory of a million files and 39,000 of 1,000. The small one has 10,000
-and 390 of 1,000. [`volume_filler`](../docs/bench.md#closed-loop-workloads) created both.
+and 390 of 1,000. [`volume_filler`](../docs/development/bench.md#closed-loop-workloads) created both.
 
 ```
 scripts/measure-cold-names.py lookup|create B/t --files 40000000 --large-directory-files 1000000

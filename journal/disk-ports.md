@@ -2,7 +2,7 @@
 
 **Problem.** 256 nodes at 20,000 scratch files/s filled the link of the stand-in's machine at 79,000 commands/s, so runs on separate machines measured the tool.
 
-**Decision.** Clients stripe over [independent servers](../docs/disk-stand-in.md#several-ports). These options for the reservations were only reasoned about:
+**Decision.** Clients stripe over [independent servers](../docs/development/disk-stand-in.md#several-ports). These options for the reservations were only reasoned about:
 
 | Option | Verdict |
 |---|---|

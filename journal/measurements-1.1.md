@@ -8,7 +8,7 @@ These figures were taken on releases 1.1.0 and 1.1.1, or on the commit that a se
 All figures are from real mounts on one virtual machine, with the stand-in (0.5 ms disk latency, 0.2 ms
 network round trip, image on tmpfs).
 
-[`scripts/measure-node-loss.sh`](../docs/bench.md#standard-cases) has 64 nodes and 2.0 to 2.6 million cached
+[`scripts/measure-node-loss.sh`](../docs/development/bench.md#standard-cases) has 64 nodes and 2.0 to 2.6 million cached
 lock resources. Each figure is the slowest operation on a surviving node with commit `b17ba6b`: first in one
 run on 32 cores, then, in parentheses, the range of three runs on 8 cores.
 
@@ -34,7 +34,7 @@ to inodes next to those that they read. In 0.7% of such losses of 8 it applies t
 0.03 s (up to 0.31).
 
 The next figures are single runs on 32 shared cores, from `rollfs bench node-loss --lock-resources 20000` under faults from
-[`rollfs cluster`](../docs/local-cluster.md#node-actions). No call failed on a surviving node.
+[`rollfs cluster`](../docs/development/local-cluster.md#node-actions). No call failed on a surviving node.
 
 | Nodes | Fault | Private files | Shared files |
 |---|---|---|---|
@@ -60,7 +60,7 @@ The targets are 250 ms on the upgraded node and 50 ms on the others. The tables 
 from the command until 0.3 s after it, as median and maximum over the upgrades, in ms. A *probe* creates,
 unlinks, writes and closes a file in a shared directory; *farm* is any single call of `bench farm`. The
 control is the same figure for windows without an upgrade. Each row is one run (AMD EPYC, Linux 7.3,
-default priorities), with the steps of the [rolling upgrade run](../docs/bench.md#rolling-upgrade-run) on 64 nodes.
+default priorities), with the steps of the [rolling upgrade run](../docs/development/bench.md#rolling-upgrade-run) on 64 nodes.
 
 | Load | Binaries | Upgrades | Call | That node | Other nodes | Control, other nodes |
 |---|---|---|---|---|---|---|
@@ -111,7 +111,7 @@ The [journal](peers.md) has the causes of the misses.
 
 ## Applications on other filesystems
 
-[`scripts/measure-applications.sh`](../docs/bench.md#applications) runs on one node of the same clusters. Each cell is
+[`scripts/measure-applications.sh`](../docs/development/bench.md#applications) runs on one node of the same clusters. Each cell is
 the median of three runs in seconds, then their range. Python 3.11 has a library of only the 300 files
 that the imports need.
 

@@ -9,7 +9,7 @@ All figures are from 32 cores (AMD EPYC family 25, Linux 6.18.44) and builds wit
 
 ## Floors
 
-`rollfs bench floor --protocol` [imitates](../docs/bench.md#fuse-floor) each design on an empty filesystem. These are single trials of 10 s of the main job on 64 mounts.
+`rollfs bench floor --protocol` [imitates](../docs/development/bench.md#fuse-floor) each design on an empty filesystem. These are single trials of 10 s of the main job on 64 mounts.
 The CPU time includes the background load and the load generator.
 
 | Design | Waits under the lock | p99 at 24,000/s, ms | Lock per file, ms | CPU per file, us | Completed of 32,000/s |

@@ -36,7 +36,7 @@ Not checked here: `fsck --repair` ([repair](repair.md)), real SCSI targets
 **The gap.** `bench history` observed only file data. Its log clients read their logs, and a node that
 reads a file does not forward its writes. Its directories changed too often to get entry timeouts. So it
 could not see most of what this release added. The workloads `append`, `name`, `size` and `lock` now do
-([workloads](../docs/bench.md#history)), and the chaos run checks P4 and can upgrade in a cycle.
+([workloads](../docs/development/bench.md#history)), and the chaos run checks P4 and can upgrade in a cycle.
 
 | Setup | Faults |
 |---|---|

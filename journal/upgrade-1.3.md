@@ -1,7 +1,7 @@
 # Upgrading from 1.2.1 to 1.3.0 under load
 
 **Problem.** No rolling upgrade of 64 nodes had [reached the finalize](separate-machines.md#rolling-upgrade-of-64-nodes), since the history beside the main job
-overloads 1.2.1. The [run](../docs/bench.md#rolling-upgrade-run) can now omit the history, and continues to disk format 2 and `upgrade cluster`.
+overloads 1.2.1. The [run](../docs/development/bench.md#rolling-upgrade-run) can now omit the history, and continues to disk format 2 and `upgrade cluster`.
 
 ## Runs
 

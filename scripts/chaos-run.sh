@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `bench farm` and `bench history` under `cluster chaos` on a temporary local cluster, then
-# prints the verdict of check-chaos-run.sh. docs/bench.md describes the output.
+# prints the verdict of check-chaos-run.sh. docs/development/bench.md describes the output.
 # Usage: [NODES=64] [DURATION_S=1800] [SEED=N] [SCALE=1] [RATE=5000] [FAULTS=A,B] \
 #          [OLD_EXECUTABLE=PATH] chaos-run.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 # SCALE and RATE go to `farm`, HISTORY_INTERVAL (100ms) to `history`, FAULTS (all) to `cluster chaos`,

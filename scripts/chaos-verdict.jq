@@ -1,4 +1,5 @@
-# The rules of check-chaos-run.sh, which docs/bench.md lists. The input is lines of the nodes' logs,
+# The rules of check-chaos-run.sh, which docs/development/bench.md lists.
+# The input is lines of the nodes' logs,
 # each preceded by its path. All times are Unix times in seconds.
 
 include "call-errors";

@@ -2,7 +2,7 @@
 """Creates, verifies and destroys snapshots on random nodes, any of which may fail.
 
 Usage: cycle-snapshots.py ROLLFS_EXECUTABLE MOUNTPOINT,... DURATION_S
-Prints a JSON report. docs/bench.md lists the checks.
+Prints a JSON report. docs/development/bench.md lists the checks.
 """
 
 import hashlib

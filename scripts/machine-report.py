@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Print the figures of a run of machine-run.py, and fail if it broke a promise.
 
-A node is faulty from its first `cluster` event on. docs/bench.md describes the output.
+A node is faulty from its first `cluster` event on. docs/development/bench.md describes the output.
 """
 
 import argparse

@@ -3,7 +3,7 @@
 
 Start it on every machine within 120 s, with the same arguments except --machine-index. The
 machines coordinate through the volume. Machine 0 ends with the reports and logs of all in
-OUTPUT_DIRECTORY, which machine-report.py evaluates. docs/bench.md has an example.
+OUTPUT_DIRECTORY, which machine-report.py evaluates. docs/development/bench.md has an example.
 """
 
 import argparse

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Times everyday programs on any filesystem, and verifies their results. See docs/bench.md.
+# Times everyday programs on any filesystem, and verifies their results.
+# See docs/development/bench.md.
 # SECOND_DIRECTORY is the same directory as seen by another node, which runs the imports and walks.
 # Usage: [SOURCE_TREE=/usr/include] [PYTHON=python3] [WALK_FILES=10000] [LISTING_FILES=100000]
 #   [STEPS="sources imports walks listing"] measure-applications.sh DIRECTORY [SECOND_DIRECTORY]

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the stalls of the surviving nodes of a temporary local cluster while others fail.
-# docs/bench.md describes the cases and the output.
+# docs/development/bench.md describes the cases and the output.
 # Usage: [NODES=64] [LOCK_RESOURCES=2000000] [CASES="kill ..."] \
 #          measure-node-loss.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 # NODES is at least 10. CASES defaults to "kill pause isolate kill-8 kill-coordinator", and

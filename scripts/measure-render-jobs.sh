@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Times the programs of a studio on any filesystem, and verifies their results. See docs/bench.md.
+# Times the programs of a studio on any filesystem, and verifies their results.
+# See docs/development/bench.md.
 # Each DIRECTORY is the same directory as seen by one node. The first run fills INPUT_DIRECTORY.
 # Usage: [STEPS="trees python blender sources frames"] [SEAL_COMMAND="rollfs seal --recursive"]
 #   measure-render-jobs.sh INPUT_DIRECTORY DIRECTORY...

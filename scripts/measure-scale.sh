@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures temporary local clusters of increasing size, then kills 5% of the nodes of a large one
-# under `bench farm` and `bench history`. docs/bench.md describes the output.
+# under `bench farm` and `bench history`. docs/development/bench.md describes the output.
 # Usage: [NODE_COUNTS="1 4 ..."] [LOSS_NODES=1000] [SCALE=0.1] [RATE=2000] [DURATION_S=30] \
 #          measure-scale.sh ROLLFS_EXECUTABLE OUTPUT_DIRECTORY
 # NODE_COUNTS (1 4 16 64 256 1000) may be empty, and LOSS_NODES=0 omits the loss. DURATION_S applies

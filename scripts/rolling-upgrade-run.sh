@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Under `bench farm` and `bench history`, takes a temporary local cluster from the old binary to the
 # new one and back, with a finalize and a rollback. Then upgrades it again, kills the
-# coordinator, and runs `upgrade cluster` across a crash. docs/bench.md has the checks.
+# coordinator, and runs `upgrade cluster` across a crash. docs/development/bench.md has the checks.
 # Usage: [NODES=64] [METHOD=live|remount] [SCALE=1] [RATE=5000] [HISTORY=1|0] [TREE=DIRECTORY] \
 #          rolling-upgrade-run.sh OLD_EXECUTABLE NEW_EXECUTABLE OUTPUT_DIRECTORY
 # SCALE, RATE, HISTORY_INTERVAL and MOUNT_OPTIONS are as in chaos-run.sh. TREE, by default

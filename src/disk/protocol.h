@@ -1,4 +1,4 @@
-// The wire format between the disk stand-in and its clients. See docs/disk-stand-in.md.
+// The wire format between the disk stand-in and its clients. See docs/development/disk-stand-in.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The client of a disk stand-in with several ports. See docs/disk-stand-in.md.
+// The client of a disk stand-in with several ports. See docs/development/disk-stand-in.md.
 #pragma once
 
 #include "disk/port_device.h"

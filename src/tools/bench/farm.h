@@ -1,4 +1,4 @@
-// The render farm workload. docs/bench.md describes its parts and its report.
+// The render farm workload. docs/development/bench.md describes its parts and its report.
 #pragma once
 
 #include "tools/bench/node_sampler.h"

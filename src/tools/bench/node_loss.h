@@ -1,4 +1,4 @@
-// The workload that measures stalls while nodes fail. docs/bench.md describes it.
+// The workload that measures stalls while nodes fail. docs/development/bench.md describes it.
 #pragma once
 
 #include <array>

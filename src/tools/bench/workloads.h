@@ -1,4 +1,4 @@
-// The closed-loop workloads. docs/bench.md describes their phases.
+// The closed-loop workloads. docs/development/bench.md describes their phases.
 #pragma once
 
 #include "tools/bench/workload.h"

@@ -163,7 +163,8 @@ inline std::string_view get_name(HistoryAction action) {
 // Parses names that are separated by commas.
 Result<std::set<HistoryWorkload>> parse_history_workloads(std::string_view text);
 
-// The lines of a record file, without their newline. docs/bench.md describes the format.
+// The lines of a record file, without their newline. docs/development/bench.md describes the
+// format.
 std::string format_history_header(std::string_view tree_name);
 std::string format_history_event(const HistoryEvent& event);
 

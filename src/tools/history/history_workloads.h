@@ -1,4 +1,4 @@
-// The workloads of a history run. docs/bench.md describes what each of them tests.
+// The workloads of a history run. docs/development/bench.md describes what each of them tests.
 #pragma once
 
 #include <memory>
