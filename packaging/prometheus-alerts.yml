@@ -1,5 +1,5 @@
 # Example alerting rules. Each `runbook` names a page of the manual, or a section of
-# docs/operations.md.
+# docs/troubleshooting.md or docs/operations.md.
 groups:
   - name: rollfs
     rules:
