@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Tests the block device backend against real targets, in four QEMU guests on a private network.
-# docs/san.md describes the scenarios. Requires root on Debian 12 on x86-64 with qemu-system-x86,
+# docs/development/san-tests.md describes the scenarios.
+# Requires root on Debian 12 on x86-64 with qemu-system-x86,
 # vde-switch, kmod, xz-utils, python3 and jq, and 6 GiB of memory.
 # Usage: san-test.sh OUTPUT_DIRECTORY [SCENARIO]...
 # Environment:
