@@ -306,11 +306,12 @@ void DirectoryMover::finish_move(const std::shared_ptr<NamePin>& pin, const Name
   set_outdated_name(id, !is_moved);
   // The reference proves that the filesystem of `locator_` still exists.
   KernelInode& inode = dependencies_.table.get_inode(dependencies_.table.find_inode(id));
-  if (!is_moved && inode.has_reference &&
-      ++inode.metadata.failed_move_count < kMaxFailedMoveCount) {
-    locator_->start_following(id, pin);  // The dentry still has its old name.
-  } else {
+  // Only a success resets the count: each follower makes several attempts, and keeps the pin.
+  if (is_moved) {
     inode.metadata.failed_move_count = 0;
+  } else if (inode.has_reference && inode.metadata.failed_move_count < kMaxFailedMoveCount) {
+    ++inode.metadata.failed_move_count;
+    locator_->start_following(id, pin);  // The dentry still has its old name.
   }
 }
 
