@@ -523,9 +523,11 @@ Extents FileData::replace_extents(Inode& inode, uint64_t begin, uint64_t end, Ex
 }
 
 void FileData::free_blocks(const Inode& inode, const Extents& extents) {
+  const Epoch end_epoch = inode.get_fields().history.epoch;
   for (const Extent& extent : extents) {
+    // No snapshot needs unwritten blocks, which it reads as zeros.
     space_.get_blocks().free({extent.value, extent.length},
-                             {extent.birth_epoch, inode.get_fields().history.epoch});
+                             {extent.is_unwritten ? end_epoch : extent.birth_epoch, end_epoch});
   }
 }
 
