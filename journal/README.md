@@ -42,6 +42,9 @@ The [cost of 1.3.1](cost-1.3.1.md) and the [unsteady tests](ci-stability.md) hav
 - [lock-prediction](lock-prediction.md): Moving a lock before the next node requests it
 - [write-forwarding](write-forwarding.md): Writes to a contended file go to one node
 - [read-forwarding](read-forwarding.md): Logs that all nodes read and append to
+- [migratory-locks](migratory-locks.md): Each round trip of a shared create, `mkdir` and append, and a design that releases at the close
+- [delegations](delegations.md): Each round trip of a second-node scratch file, and a design in which its creator serves it
+- [deferred-requests](deferred-requests.md): A design and a model of lock queues without a convoy behind a suspect
 - [file-locks](file-locks.md): Where byte ranges are stored, strict closes, and lost locks
 
 ## Directories
