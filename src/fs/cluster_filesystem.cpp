@@ -803,7 +803,7 @@ class AssembledFilesystem final : public ClusterFilesystem {
     return resolver_.lock_all_entries(directory);
   }
 
-  Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_usage(); }
+  Task<Result<SpaceUsage>> get_space_usage() override { return space_.get_recent_usage(); }
   Task<Result<SpaceUsage>> get_tree_usage(InodeId id) override {
     return quota_service_.get_space_usage(id);
   }

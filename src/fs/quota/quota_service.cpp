@@ -305,7 +305,7 @@ Task<Result<CheckedAccounts>> QuotaService::check_accounts(bool repairs) {
 }
 
 Task<Result<SpaceUsage>> QuotaService::get_space_usage(InodeId id) {
-  SpaceUsage usage = CO_TRY(co_await services_.space.get_usage());
+  SpaceUsage usage = CO_TRY(co_await services_.space.get_recent_usage());
   CO_TRY(co_await quotas_.load_limits());
   const std::map<QuotaKey, QuotaLimit>& limits = quotas_.get_ledger().get_limits();
   if (limits.empty() || limits.rbegin()->first.type != QuotaType::kProject) {

@@ -866,8 +866,15 @@ Task<> SpaceManager::run_publisher() {
 }
 
 Task<Result<SpaceUsage>> SpaceManager::get_usage() {
-  const Superblock& superblock = volume_.superblock;
-  const UsedUnits used_units = CO_TRY(co_await usage_.read_recent_units());
+  co_return make_space_usage(volume_.superblock, CO_TRY(co_await usage_.read_units()));
+}
+
+Task<Result<SpaceUsage>> SpaceManager::get_recent_usage() {
+  co_return make_space_usage(volume_.superblock, CO_TRY(co_await usage_.read_recent_units()));
+}
+
+SpaceUsage SpaceManager::make_space_usage(const Superblock& superblock,
+                                          const UsedUnits& used_units) {
   const auto subtract_clamped = [](uint64_t total, int64_t used) {
     return total - std::min(total, static_cast<uint64_t>(std::max<int64_t>(used, 0)));
   };
@@ -877,11 +884,11 @@ Task<Result<SpaceUsage>> SpaceManager::get_usage() {
       ((superblock.records_per_group - superblock.get_group_record_reserve()) *
        superblock.group_count) -
       1;
-  co_return SpaceUsage{.block_size = kBlockSize,
-                       .total_blocks = total_blocks,
-                       .free_blocks = subtract_clamped(total_blocks, used_units.block_count),
-                       .total_inodes = total_records,
-                       .free_inodes = subtract_clamped(total_records, used_units.record_count)};
+  return SpaceUsage{.block_size = kBlockSize,
+                    .total_blocks = total_blocks,
+                    .free_blocks = subtract_clamped(total_blocks, used_units.block_count),
+                    .total_inodes = total_records,
+                    .free_inodes = subtract_clamped(total_records, used_units.record_count)};
 }
 
 Task<Result<>> SpaceManager::check_free_space(uint64_t block_count) {

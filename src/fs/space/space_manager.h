@@ -124,6 +124,8 @@ class SpaceManager : private LockHooks {
 
   // Takes no lock. The usage of other nodes lags by about kPublishInterval.
   Task<Result<SpaceUsage>> get_usage();
+  // Only for statfs: it can be up to UsageReader::kMaxAge older, also after a recall of the pools.
+  Task<Result<SpaceUsage>> get_recent_usage();
   // Fails with ENOSPC if the volume has fewer than `block_count` free blocks.
   Task<Result<>> check_free_space(uint64_t block_count);
   // True if a few more extent nodes would leave too little of the reserve for an overwrite.
@@ -146,6 +148,8 @@ class SpaceManager : private LockHooks {
     uint64_t number = 0;
     uint64_t available_count = 0;
   };
+
+  static SpaceUsage make_space_usage(const Superblock& superblock, const UsedUnits& used_units);
 
   void handle_conflict(LockName name, LockMode requested_mode) override;
   Task<Result<>> prepare_downconversion(LockName name, LockMode granted_mode, LockMode target_mode,
