@@ -193,21 +193,26 @@ Task<Result<>> DamageMonitor::record_entry(DamageEntry entry) {
 }
 
 Task<bool> DamageMonitor::describe_inode(DamageEntry& entry) {
+  bool is_orphan = false;
   if (const Result<InodeId> id = co_await services_.inodes.identify_inode(entry.inode.number)) {
     if (const Result<LockedInode> inode =
             co_await services_.inodes.lock(*id, LockMode::kProtectedRead)) {
       const InodeFields& fields = (*inode)->get_fields();
-      if (fields.link_count == 0) {
-        co_return false;
+      is_orphan = fields.link_count == 0;
+      if (!is_orphan) {
+        entry.inode = *id;
+        // A file can have been overwritten since the report. That of a bucket has no key to check.
+        entry.version = (*inode)->get_version() + (S_ISDIR(fields.mode) ? 1 : 0);
+        entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
       }
-      entry.inode = *id;
-      // A file can have been overwritten since the report. That of a bucket has no key to check.
-      entry.version = (*inode)->get_version() + (S_ISDIR(fields.mode) ? 1 : 0);
-      entry.parent = S_ISDIR(fields.mode) ? fields.parent.number : fields.last_parent;
     }
   }
+  if (is_orphan && entry.parent == 0) {
+    co_return false;
+  }
   co_await update_path(entry);
-  co_return entry.version != 0 || entry.parent != 0;
+  // The damage of an orphan ends with it, unless a stale bucket still lists it.
+  co_return is_orphan ? !entry.path.empty() : entry.version != 0 || entry.parent != 0;
 }
 
 // A path that leads through a damaged directory stays.
