@@ -110,12 +110,15 @@ TEST_F(NodeFailureTest, FencedNodeWritesNothingAfterItResumes) {
   const DiskStatistics after = get_disk_statistics();
   EXPECT_EQ(after.write_count, before.write_count);
   EXPECT_EQ(after.discard_count, before.discard_count);
-  // Either the disk rejects a write, or the node finds its key missing before it sends one.
+  // Either the disk rejects a write, or the node learns of its eviction before it sends one: from
+  // its missing key, or from a view that has waited in its socket.
   if (after.fenced_command_count == before.fenced_command_count) {
-    const auto has_checked_key = [&] {
-      return read_file(log_path).find("reservation key", log_size) != std::string::npos;
+    const auto has_noticed_eviction = [&] {
+      const std::string log = read_file(log_path).substr(log_size);
+      return log.find("reservation key") != std::string::npos ||
+             log.find("is not a member of view") != std::string::npos;
     };
-    EXPECT_TRUE(wait_until(has_checked_key, kRecoveryTimeout));
+    EXPECT_TRUE(wait_until(has_noticed_eviction, kRecoveryTimeout));
   }
 
   EXPECT_TRUE(apply_node_action(kSurvivor, "resume"));
