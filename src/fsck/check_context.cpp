@@ -138,6 +138,12 @@ void CheckContext::add_inode_summary(RecordNumber number, const InodeFields& fie
   }
 }
 
+bool CheckContext::is_suspect_inode(InodeId id) {
+  const InodeSummary* inode = find_inode(id.number);
+  return inode == nullptr || inode->generation != id.generation ||
+         suspect_origins.contains(id.number);
+}
+
 InodeSummary* CheckContext::find_inode(RecordNumber number) {
   std::vector<InodeSummary>& inodes =
       groups.at(superblock.get_group_of(UnitKind::kRecord, number)).inodes;

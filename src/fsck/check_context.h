@@ -90,6 +90,13 @@ struct ListedOrphan {
   InodeId id;
 };
 
+// An entry of a live bucket, which all snapshots from the epoch of that bucket on have too.
+struct SuspectEntry {
+  RecordNumber bucket = 0;
+  Epoch bucket_epoch = 0;
+  InodeId inode;
+};
+
 // What the slot headers and tables hold.
 struct SlotTotals {
   std::array<uint64_t, 2> used_counts{};  // By UnitKind. The sum of signed counts, modulo 2^64.
@@ -146,6 +153,8 @@ struct CheckContext {
   void add_inode_summary(RecordNumber number, const InodeFields& fields);
   // Returns null unless the record scan has found an intact inode at `number`.
   InodeSummary* find_inode(RecordNumber number);
+  // Returns whether a snapshot can lack the inode although no prune request shows that.
+  bool is_suspect_inode(InodeId id);
 
   EventLoop& loop;
   BlockDevice& disk;
@@ -171,6 +180,9 @@ struct CheckContext {
   std::map<Epoch, std::string> snapshot_names;
   std::vector<std::pair<RecordNumber, MetadataType>> origins;  // The records with a link to a copy.
   Epoch latest_epoch = 0;                                      // Of any record.
+  // All origins if the volume has problems, which can include the loss of prune requests.
+  boost::unordered_flat_set<RecordNumber> suspect_origins;
+  std::vector<SuspectEntry> suspect_entries;  // Those for which is_suspect_inode() is true.
 };
 
 }  // namespace rollfs

@@ -21,6 +21,11 @@ class NamespaceWalk {
       : context_(context), superblock_(context.superblock) {}
 
   Task<Result<>> run() {
+    if (!context_.report.problems.empty()) {
+      for (const auto& [number, type] : context_.origins) {
+        context_.suspect_origins.insert(number);
+      }
+    }
     add_root();
     for (const ListedOrphan& orphan : context_.slots.orphans) {
       add_orphan(orphan);
@@ -175,6 +180,7 @@ class NamespaceWalk {
     if (bucket.block != 0) {
       context_.claim_units(UnitKind::kBlock, bucket.block, 1, directory.get_owner());
     }
+    const Epoch bucket_epoch = bucket.history.epoch;
     const auto entries = CO_TRY(co_await read_bucket_entries(context_, std::move(bucket)));
     if (directory.is_orphan && !entries.empty()) {
       co_return make_error(kErrorCorrupt, "it is removed, but bucket record {} has {} entries",
@@ -189,6 +195,9 @@ class NamespaceWalk {
       if (count_pending_names(directory, entry.name) > 0) {
         context_.add_problem("directory {}: entry '{}' is also a pending name", directory.id.number,
                              entry.name);
+      }
+      if (context_.is_suspect_inode(entry.inode)) {
+        context_.suspect_entries.push_back({keys.value, bucket_epoch, entry.inode});
       }
       check_entry(directory, entry);
     }

@@ -194,6 +194,28 @@ class StateWalk {
   std::map<uint16_t, std::map<BlockNumber, PendingNode>> nodes_;  // By the level of the parent.
 };
 
+// A chain loses its oldest states, so the first snapshot that has the inode ends the check.
+Task<Result<>> check_inode(SharedState& shared, RecordNumber bucket, InodeId id,
+                           EpochRange epochs) {
+  for (; epochs != EpochRange(); epochs = narrow_to_snapshots({epochs.begin + 1, epochs.end},
+                                                              shared.context.complete_snapshots)) {
+    const Result<Metadata> content =
+        co_await read_record_at(id.number, epochs.begin, shared.get_reader());
+    if (!content && !is_loss(content.error())) {
+      co_return Failure(content.error());
+    }
+    const Result<InodeRecord> inode =
+        decode_inode(content.value_or(Metadata()), shared.context.superblock);
+    if (inode && inode->fields.generation == id.generation && inode->fields.link_count > 0) {
+      break;
+    }
+    shared.contents.losses.push_back(
+        {{epochs.begin, epochs.begin + 1},
+         fmt::format("record {}: it lists inode {}, which is lost", bucket, id.number)});
+  }
+  co_return {};
+}
+
 // Adds the states of one record to the contents.
 class OriginScan {
  public:
@@ -282,10 +304,8 @@ class OriginScan {
       }
     }
     for (const auto& [id, epochs] : walk_.inodes) {
-      // The prune requests show the loss of a live inode's copy.
-      if (const InodeSummary* inode = context_.find_inode(id.number);
-          inode == nullptr || inode->generation != id.generation) {
-        checks.push_back(check_inode(id, epochs));
+      if (context_.is_suspect_inode(id)) {
+        checks.push_back(check_inode(shared_, origin_, id, epochs));
       }
     }
     for (const auto& [number, reference] : walk_.records) {
@@ -332,27 +352,6 @@ class OriginScan {
     }
   }
 
-  // A chain loses its oldest states, so the first snapshot that has the inode ends the check.
-  Task<Result<>> check_inode(InodeId id, EpochRange epochs) {
-    for (; epochs != EpochRange(); epochs = narrow_to_snapshots({epochs.begin + 1, epochs.end},
-                                                                context_.complete_snapshots)) {
-      const Result<Metadata> content =
-          co_await read_record_at(id.number, epochs.begin, shared_.get_reader());
-      if (!content && !is_loss(content.error())) {
-        co_return Failure(content.error());
-      }
-      const Result<InodeRecord> inode =
-          decode_inode(content.value_or(Metadata()), context_.superblock);
-      if (inode && inode->fields.generation == id.generation && inode->fields.link_count > 0) {
-        break;
-      }
-      walk_.losses.push_back(
-          {{epochs.begin, epochs.begin + 1},
-           fmt::format("record {}: it lists inode {}, which is lost", origin_, id.number)});
-    }
-    co_return {};
-  }
-
   SharedState& shared_;
   CheckContext& context_;
   RecordNumber origin_;
@@ -363,6 +362,22 @@ class OriginScan {
 Task<Result<>> scan_origin(SharedState& shared, RecordNumber origin, DirectoryReference reference) {
   OriginScan scan(shared, origin, reference);
   co_return co_await scan.run();
+}
+
+// scan_origin() omits the state of a live bucket, which the snapshots since its last change share.
+Task<Result<>> check_suspect_entries(SharedState& shared) {
+  const CheckContext& context = shared.context;
+  for (std::span entries(context.suspect_entries); !entries.empty();) {
+    std::vector<Task<Result<>>> checks;
+    for (; !entries.empty() && checks.size() < kOriginBatchSize; entries = entries.subspan(1)) {
+      const auto& [bucket, bucket_epoch, inode] = entries.front();
+      const EpochRange epochs =
+          narrow_to_snapshots({bucket_epoch, kMaxEpoch}, context.complete_snapshots);
+      checks.push_back(check_inode(shared, bucket, inode, epochs));
+    }
+    CO_TRY(co_await run_all(context.loop, std::move(checks), kMaxConcurrentOriginCount));
+  }
+  co_return {};
 }
 
 // Inodes refer to indexes, and those to the other records of a directory.
@@ -412,6 +427,7 @@ Task<Result<SnapshotContents>> scan_snapshots(CheckContext& context) {
       context.report_progress(progress);
     }
   }
+  CO_TRY(co_await check_suspect_entries(shared));
   co_return std::move(shared.contents);
 }
 

@@ -139,6 +139,30 @@ TEST_F(SnapshotFsckTest, FindsACopyThatNoLinkReaches) {
   expect_no_retained_space();
 }
 
+TEST_F(SnapshotFsckTest, FindsALostCopyWithoutTheDeadLists) {
+  const InodeId id = overwrite_file();
+  ASSERT_OK(cluster_->stop_all_nodes());
+  damage_system_file(SystemFile::kDeadLists);
+  damage_record(read_inode_record(id).fields.history.previous);
+  EXPECT_THAT(repair_and_start().before.damaged_snapshots, testing::ElementsAre("old"));
+  EXPECT_EQ(get_error_code(get_node(1).read_file("/.snapshots/old/file")), kErrorCorrupt);
+  expect_no_retained_space();
+}
+
+TEST_F(SnapshotFsckTest, NamesTheSnapshotsThatShareALostDirectoryInode) {
+  start_cluster();
+  record_snapshot("earlier");
+  create_files("/directory", 1);
+  create_snapshot("later");
+  const InodeId id = require_value(get_node(0).get_attributes("/directory")).id;
+  ASSERT_OK(cluster_->stop_all_nodes());
+  damage_record(id.number);
+  EXPECT_THAT(repair_and_start().before.damaged_snapshots, testing::ElementsAre("later"));
+  EXPECT_FALSE(get_node(1).list_directory("/.snapshots/later/directory"));
+  expect_intact_snapshots(1);
+  expect_no_retained_space();
+}
+
 TEST_F(SnapshotFsckTest, FindsADamagedExtentNodeOfASnapshot) {
   const InodeId id = overwrite_file();
   ASSERT_OK(cluster_->stop_all_nodes());
