@@ -239,7 +239,9 @@ class OriginScan {
     }
     const Epoch head_epoch = get_record_history(head).epoch;
     const Epoch first_epoch = states.empty() ? head_epoch : states.back().epochs.begin;
-    CO_TRY(co_await walk_.record_loss(get_lost_epochs(first_epoch), check_reference(head, states)));
+    const EpochRange lost_epochs =
+        get_lost_epochs(states.empty() ? head : states.back().content, first_epoch);
+    CO_TRY(co_await walk_.record_loss(lost_epochs, check_reference(head, states)));
     const EpochRange head_epochs =
         narrow_to_snapshots({std::max(head_epoch, reference_.epochs.begin),
                              check_content(head) ? reference_.epochs.end : 0},
@@ -260,10 +262,12 @@ class OriginScan {
     co_return co_await add_references(live);
   }
 
-  // A repair can give a lost record to the same directory again, in `first_epoch`.
-  [[nodiscard]] EpochRange get_lost_epochs(Epoch first_epoch) const {
+  // A repair can give a lost record to the same directory again, in `first_epoch`. With any other
+  // `first_state`, such as a copy of another record, the epoch says nothing about the loss.
+  [[nodiscard]] EpochRange get_lost_epochs(const Metadata& first_state, Epoch first_epoch) const {
     const auto [begin, end] = reference_.epochs;
-    return narrow_to_snapshots({begin, begin < first_epoch ? std::min(first_epoch, end) : end},
+    const bool is_reassigned = begin < first_epoch && check_content(first_state);
+    return narrow_to_snapshots({begin, is_reassigned ? std::min(first_epoch, end) : end},
                                context_.complete_snapshots);
   }
 
