@@ -281,7 +281,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 
 ## Not built
 
-- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. `fsck` names only the snapshots that may have lost a directory with its inode.
+- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. Once a repair has recreated the inode of a directory, later checks can omit the snapshots that have lost it.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
