@@ -51,6 +51,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
 - An online repair [can miss the lost link](bugs/online_repair_leaves_file_nameless.md) of a file with several other links that keep moving, and a second one [can bring back a name](bugs/second_repair_adopts_leaked_bucket.md).
   A quota whose top directory has lost its name and its inode can be deleted only after `fsck --repair`.
   `snapshot diff` waits 30 s for a lost copy of a record.
+- `fsck` can omit its warning for a snapshot that has lost the inode of the root, or of a directory whose name is lost too, since its walk reaches no entry of those. So can any check after the repair.
+  The repair lists all snapshots that may be affected. `SnapshotRepairTest.DamageGives*` failed for that in 3 of about 700 seeds (442, 607 and 632).
 - The conversion of a directory restarts after an interruption.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap and stale copies of its header makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
@@ -281,7 +283,7 @@ These were misses or losses then, and have not been measured again. Each link ha
 
 ## Not built
 
-- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it. Once a repair has recreated the inode of a directory, later checks can omit the snapshots that have lost it.
+- **A scrub of what only snapshots have.** Reads and `fsck --verify-data` verify it, and the damage list omits it.
 - **A diff in proportion to the change for hard links across directories**, which need a [walk](../docs/backup.md#cost).
 - **ACLs without a remount.** The kernel fixes `FUSE_POSIX_ACL` at INIT ([settings](live-settings.md)).
 - **Change notification across nodes.**
