@@ -227,6 +227,9 @@ Tester models reported these on a development version whose commits are lost. Th
 
 ### Stalls
 
+- At 545ff0fb, `GrayFailureTest.ClusterKeepsItsPromisesUnderRandomLoad` fails for 1 of seeds 1 to 1,000 (906). A lookup of a shared directory on node 4 begins 24 ms after the disk of node 1
+  has become slow (117 ms). Node 1 is demoted, and no node is a suspect. The lookup returns 0.2 s after the end of that fault and of a following disk pause, with a stall of 31.4 s.
+  The wait was not identified. Inspect the retries of `AttributeOperations::query_and_report()` first: they have no bound, and a gather awaits a commit of every member.
 - A node that dies in the 20 ms in which a [snapshot](snapshot-creation.md) suspends pending names can stall the creates of that moment until its recovery, since they need
   buckets that it holds. That is reasoned, not measured. No snapshot can be created while a node is unreachable, or with round trips of 400 ms.
 - [Some costs](many-watchers.md#what-remains) of revocations, and of fencing on disk format 1, still grow faster than the node count.
