@@ -56,6 +56,8 @@ Some of these have a scenario. A fix was **not reached** for any, nor for the [s
   The repair lists all snapshots that may be affected. `SnapshotRepairTest.DamageGives*` failed for that in 3 of about 700 seeds (442, 607 and 632).
 - A crash within a [commit of one round trip](commit-round-trips.md#rules), together with a damaged home of its entry, can leave a torn block that gives `EIO`. Release 1.3.1 wrote the block first.
 - The scrub does not check [subdirectory counts](directory-terms.md#left-to-do), so only `fsck --repair` corrects a lost tally.
+- From reading: if `fsck --repair` finishes an interrupted `FALLOC_FL_ZERO_RANGE`, `clear_range()` makes blocks unwritten that a snapshot needs, so they [have two owners](bugs/repair_leaves_two_owners.md).
+  The next repair may fail too, since `plan_copies_of_shared_blocks()` can take the owner of the snapshots for an inode to rewrite.
 - The conversion of a directory restarts after an interruption.
 - A transaction above half of a log of format 2 fails the node's incarnation. The largest known one takes 49%, by calculation only.
 - A stale bucket together with a stale bitmap and stale copies of its header makes the repair [erase a live inode](bugs/repair_finds_discarded_files.md), which it reports.
