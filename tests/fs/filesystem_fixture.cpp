@@ -24,7 +24,7 @@ testing::AssertionResult has_content(const Result<std::string>& actual, std::str
          << std::ranges::mismatch(*actual, expected).in1 - actual->begin();
 }
 
-void FilesystemTest::start_cluster(SimulatedClusterOptions options) {
+void FilesystemTest::start_cluster(const SimulatedClusterOptions& options) {
   seed_ = options.seed;
   cluster_.emplace(options);
   require_value(cluster_->start_all_nodes());

@@ -67,7 +67,7 @@ class FilesystemTest : public testing::Test {
   // The time within which the space of a file without links and references must be free.
   static constexpr Duration kReclaimTimeout = 60s;
 
-  void start_cluster(SimulatedClusterOptions options = {});
+  void start_cluster(const SimulatedClusterOptions& options = {});
   void TearDown() override;
 
   SimulatedNode& get_node(size_t index) { return cluster_->get_node(index); }

@@ -40,6 +40,11 @@ TEST(ClusterSimulationTest, KeepsItsPromisesUnderRandomFaults) {
          seed += 64) {
       run_seed(seed);
     }
+    // One seed in 8 tries to fill a log, and about a third of those succeed.
+    for (uint64_t seed = 43; seed < 512 && !get_probe_counts().contains("trigger.full_log");
+         seed += 8) {
+      run_seed(seed);
+    }
     for (const std::string_view probe : {"fs.slot_table_extended",
                                          "fs.orphan_adopted",
                                          "fs.hint_inverted",
