@@ -36,3 +36,54 @@ In the two slow forms, a third of the cores is idle and 70% of the callers wait 
 times lock, which causes most of the messages. In the form `mixed`, the 1% of `mkdir` calls adds the index lock, and five reads per file. So the
 nodes must coordinate differently; doing less work would not help. The seconds of latency are the queue of an overloaded open loop, and grow with the
 duration of the trial.
+
+## With terms, pending names for every name, and commits in one round trip
+
+Commit `881b8be3` on another idle machine of the same kind, **one run each**. Both builds had the optimization profiles of 1.3.0, which match less of the new code.
+No call failed. `fsck` was not run on these volumes, but was clean after each finished capacity search below.
+
+| | 1.3.1: `unlink-first` | `unlink-first` | `write-first` | `mixed` |
+|---|---|---|---|---|
+| Half, 90% and the last node had finished at, against 20 s | 20.0, 20.1, 20.7 s | 20.0, 20.1, 20.7 s | 20.1, 20.1, 20.5 s | 20.1, 20.1, 20.9 s |
+| Scratch p50; p99, ms | 3.0; 10.1 | 3.2; 10.9 | 7.7; 21.8 | 8.6; 23.0 |
+| Those that a second node opens | 8.1; 17.2 | 8.3; 18.2 | 14.5; 31.0 | 15.2; 37.9 |
+| Background p99, ms | 4.9 | 4.7 | 6.1 | 6.1 |
+| Frames p50, ms | 291 | 369 | 385 | 373 |
+| Callers in a call: waiting for the daemon, for a directory, runnable | 72%, 1%, 27% | 70%, 2%, 28% | 66%, 4%, 30% | 62%, 4%, 34% |
+| Event loop of the median node: running, waiting for a CPU | 12%, 5% | 14%, 7% | 21%, 11% | 22%, 12% |
+| Event loop of the busiest node: running | 15% | 17% | 37% | 36% |
+| Busy cores: daemons' own code, their network, their other kernel code; callers; stand-in | 3.5, 1.8, 3.0; 3.4; 2.0 | 4.0, 2.0, 3.2; 3.6; 2.0 | 5.8, 2.7, 5.7; 3.9; 2.7 | 5.7, 3.3, 6.0; 4.1; 2.7 |
+| Peer messages of all parts per file | 6.3 | 7.1 | 10.8 | 13.9 |
+| Of those, for locks | 6.1 | 6.8 | 6.7 | 10.6, with 3.2 for buckets |
+| Disk commands of all parts per file | 9.0 | 9.5 | 12.6 | 12.9 |
+| The daemons' CPU time of all parts per file, us | 1,596 | 1,879 | 2,871 | 2,950 |
+
+The last nodes are again probably those with a frame in progress. **Every form now holds 5,000 files/s, but the two new ones only just meet the p99 of 25 ms.**
+Their median is 4.5 to 5 times the limit of 1.7 ms. The lock convoy is gone, and the time is now CPU time and wakeups: a file costs the daemons 1 ms more than in the default form.
+
+**The default form has not gained, and costs 18% more CPU time.** The cause is not traced. Candidates are the stale profiles, the compression of log entries and the pacer.
+
+### Capacity
+
+```sh
+scripts/measure-farm.sh ROLLFS OUTPUT --rate 10000 --warm-up 5s --find-capacity --trial-duration 3s --duration 10s --keep-files --scratch-form FORM
+```
+
+| Form | 1.3.1 | `881b8be3` | p99 at 10,000/s, after the warm-up |
+|---|---|---|---|
+| `unlink-first`, alternating | No result within 140 s on a disturbed host; 10,838; 14,375 | 12,188; 13,750; 14,375 | 21 to 39 ms; 1.3.1 has 14 to 15 |
+| `write-first`, one run | | **1,211** | 324 and 442 ms |
+| `mixed`, one run | | **4,844** | 229 and 287 ms |
+
+The warm-up itself, at 10,000/s on a new cluster in the default form, has a p99 of 418 to 541 ms, against 84 to 101 ms for 1.3.1. So a cold start has become slower.
+
+The 1,211 contradicts the 5,000/s above. That search began with three overloaded trials, and then had a p99 of 80 and 56 ms at 5,000/s, 28 to 30 ms at 2,500/s,
+26 to 38 ms at 1,250/s and 14 to 17 ms below. Either the cluster recovers slowly from an overload, or job directories with few changes keep opening and closing terms.
+Neither is verified.
+
+### Next
+
+1. Trace the latency of `write-first` at low rates and after an overload.
+2. Profile the daemons in that form. Their kernel time outside the network has grown by three quarters, which may be the inspection of callers for each GETATTR.
+3. Record new profiles, and then find what remains of the default form's extra CPU time and of its slow start.
+4. Find the bucket messages of the form `mixed`, whose second-node files set its tail.
