@@ -87,3 +87,16 @@ Neither is verified.
 2. Profile the daemons in that form. Their kernel time outside the network has grown by three quarters, which may be the inspection of callers for each GETATTR.
 3. Record new profiles, and then find what remains of the default form's extra CPU time and of its slow start.
 4. Find the bucket messages of the form `mixed`, whose second-node files set its tail.
+
+A first look, in one run per row on another idle machine, with `--scale 0`, 64 nodes, and 8 s after a warm-up of 8 s. The rows ran in this order on one cluster:
+
+| Form; files/s | p50; p99, ms | Per file: FUSE requests; peer messages; disk commands |
+|---|---|---|
+| `unlink-first`; 5,000 | 2.9; 8.8 | 9.3; 5.7; 4.6 |
+| `write-first`; 1,250 | 5.5; 14.6 | 12.9; 12.3; 9.2 |
+| `write-first`; 5,000, partly under `perf` | 6.5; 16.0 | 12.9; 9.7; 7.9 |
+| `write-first`; 10,000 | 9.5; 34.3 | 12.8; 9.0; 7.8 |
+| `write-first`; 5,000 | 6.2; 15.2 | 12.9; 9.7; 8.0 |
+
+So a p99 of 15 ms is this form's base even at a low rate, and not a queue. It adds 3.6 requests, 4 messages and 3.3 commands to each file. That run did not overload the cluster,
+so it neither shows nor rules out a slow recovery.
