@@ -28,7 +28,7 @@ A crash needs nothing new, since the kernel resends an unanswered READ.
 
 ## Result
 
-`rollfs bench cached-read --duration 2s` on an idle machine with 32 cores, `c71e9161` against the same with the writers, in three alternating runs. Thousands per second:
+`rollfs bench cached-read --duration 2s` on an idle machine with 32 cores, a development build of 1.4.0 against the same with the writers, in three alternating runs. Thousands per second:
 
 | Phase | Threads | One loop | With writers | Target |
 |---|---:|---|---|---|

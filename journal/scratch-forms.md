@@ -100,3 +100,4 @@ A first look, in one run per row on another idle machine, with `--scale 0`, 64 n
 
 So a p99 of 15 ms is this form's base even at a low rate, and not a queue. It adds 3.6 requests, 4 messages and 3.3 commands to each file. That run did not overload the cluster,
 so it neither shows nor rules out a slow recovery.
+In the profile of the third row, reading `/proc/TID/stack` took 6% of the daemons' time, without opening it.
